@@ -1,0 +1,13 @@
+package io.fenceq.protocol;
+
+/**
+ * The sending half of a connection. The receiver gets a prefix of the sent frames, in order. No method blocks or calls
+ * a {@link LinkListener} before it returns.
+ */
+public interface Link<F> {
+    /** Queues {@code frame}, also while the connection is being established. Does nothing on a closed link. */
+    void send(F frame);
+
+    /** Closes the connection after the queued frames. This side's listener gets no further call. */
+    void close();
+}

@@ -1,0 +1,21 @@
+package io.fenceq.store;
+
+/**
+ * The fencing state of one shard.
+ *
+ * @param tenureEpoch the epoch at which {@code owner} acquired the shard; {@code tenureEpoch <= epoch}
+ * @param owner a random ID, never 0, new for each expectedEpoch tried
+ * @param viewVersion the version of the membership view on which {@code owner} acquired the shard
+ * @param shardTimeMillis the highest shard time of any applied commit
+ */
+public record LeaseRecord(
+        long epoch,
+        long tenureEpoch,
+        long owner,
+        String ownerName,
+        long viewVersion,
+        long lastSequence,
+        long shardTimeMillis) {
+    /** The record of a shard that was never acquired. */
+    public static final LeaseRecord INITIAL = new LeaseRecord(0, 0, 0, "", 0, 0, 0);
+}

@@ -1,0 +1,117 @@
+package io.fenceq.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * An immutable list of puts and deletes, applied in order. It is held in its wire and log encoding, so that it passes
+ * from the broker to the replicas without conversion.
+ *
+ * <p>Each mutation is a kind (1 byte), a key length (1 byte, unsigned) and the key. A put continues with a value length
+ * (4 bytes) and the value, and an expiring put then with its expiry time (8 bytes). Numbers are big-endian.
+ */
+public final class Mutations {
+    public static final Mutations EMPTY = new Mutations(new byte[0]);
+    public static final long NEVER_EXPIRES = Long.MAX_VALUE;
+    public static final int MAX_KEY_BYTES = 255;
+
+    private static final byte DELETE = 0;
+    private static final byte PUT = 1;
+    private static final byte EXPIRING_PUT = 2;
+
+    private final byte[] encoded;
+
+    /** Takes ownership of {@code encoded}, which {@link #forEach} validates as it reads. */
+    public Mutations(byte[] encoded) {
+        this.encoded = encoded;
+    }
+
+    /** Returns the encoding itself, which the caller must not modify. */
+    public byte[] getEncoded() {
+        return encoded;
+    }
+
+    /** Visits each mutation, and throws {@link IllegalArgumentException} at the first malformed one. */
+    public void forEach(Visitor visitor) {
+        ByteBuffer input = ByteBuffer.wrap(encoded);
+        while (input.hasRemaining()) {
+            byte kind = input.get();
+            byte[] key =
+                    readBytes(input, Byte.toUnsignedInt(requireBytes(input, 1).get()));
+            if (key.length == 0 || kind < DELETE || kind > EXPIRING_PUT) {
+                throw new IllegalArgumentException("malformed mutation: kind=" + kind + ", keyLength=" + key.length);
+            }
+            if (kind == DELETE) {
+                visitor.delete(key);
+            } else {
+                byte[] value =
+                        readBytes(input, requireBytes(input, Integer.BYTES).getInt());
+                visitor.put(
+                        key,
+                        value,
+                        kind == PUT
+                                ? NEVER_EXPIRES
+                                : requireBytes(input, Long.BYTES).getLong());
+            }
+        }
+    }
+
+    private static byte[] readBytes(ByteBuffer input, int length) {
+        requireBytes(input, length);
+        byte[] bytes = new byte[length];
+        input.get(bytes);
+        return bytes;
+    }
+
+    private static ByteBuffer requireBytes(ByteBuffer input, int length) {
+        if (length < 0 || length > input.remaining()) {
+            throw new IllegalArgumentException(
+                    "truncated mutation: length=" + length + ", remaining=" + input.remaining());
+        }
+        return input;
+    }
+
+    /** Receives mutations. It may keep the arrays. */
+    public interface Visitor {
+        /** The row is absent once the shard's committed time reaches {@code expiresAtMillis}. */
+        void put(byte[] key, byte[] value, long expiresAtMillis);
+
+        void delete(byte[] key);
+    }
+
+    /** Encodes mutations. {@link #build} empties it for reuse. */
+    public static final class Builder implements Visitor {
+        private ByteBuffer output = ByteBuffer.allocate(256);
+
+        @Override
+        public void put(byte[] key, byte[] value, long expiresAtMillis) {
+            boolean isExpiring = expiresAtMillis != NEVER_EXPIRES;
+            writeHeader(isExpiring ? EXPIRING_PUT : PUT, key, Integer.BYTES + value.length + Long.BYTES);
+            output.putInt(value.length).put(value);
+            if (isExpiring) output.putLong(expiresAtMillis);
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            writeHeader(DELETE, key, 0);
+        }
+
+        public Mutations build() {
+            Mutations mutations = new Mutations(Arrays.copyOf(output.array(), output.position()));
+            output.clear();
+            return mutations;
+        }
+
+        private void writeHeader(byte kind, byte[] key, int bodyBytes) {
+            if (key.length == 0 || key.length > MAX_KEY_BYTES) {
+                throw new IllegalArgumentException("key length must be 1 to " + MAX_KEY_BYTES + ": " + key.length);
+            }
+            int requiredBytes = output.position() + 2 + key.length + bodyBytes;
+            if (requiredBytes > output.capacity()) {
+                output = ByteBuffer.allocate(Math.max(requiredBytes, 2 * output.capacity()))
+                        .put(output.flip());
+            }
+            output.put(kind).put((byte) key.length).put(key);
+        }
+    }
+}

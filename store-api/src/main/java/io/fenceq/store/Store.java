@@ -1,0 +1,46 @@
+package io.fenceq.store;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A broker's connection to a fenced, ordered key-value store. Each shard has its own key space and {@link LeaseRecord}.
+ *
+ * <p>One thread calls all methods, and every callback runs on that thread, never before the call that registered it
+ * returns. No method blocks. The store finds leaders and reconnects by itself. It may apply a write more than once,
+ * and in any order relative to other requests; the conditions of {@link WriteOperation} make that safe.
+ */
+public interface Store extends AutoCloseable {
+    /** The limit on the mutations of one write request, and on the values that one read request asks for. */
+    int MAX_REQUEST_BYTES = 32 << 20;
+
+    /** Keys are compared as unsigned bytes. A key whose first byte is at least this value is never scanned. */
+    int FIRST_UNSCANNED_KEY_BYTE = 0x80;
+
+    StoreLayout getLayout();
+
+    /**
+     * Applies {@code operations}, which all belong to shards of {@code group}, in list order and each atomically. Calls
+     * {@code callback} once, within the store's timeout, with one result per operation.
+     */
+    void write(int group, List<WriteOperation> operations, Consumer<List<WriteResult>> callback);
+
+    /** Calls {@code callback} once, within the store's timeout, with one result per operation. */
+    void read(int group, List<ReadOperation> operations, Consumer<List<ReadResult>> callback);
+
+    /** Returns whether {@code group} last reported a nearly full disk. It still accepts writes. */
+    boolean isSpaceLow(int group);
+
+    /**
+     * Adds, updates or refreshes {@code member}, which replaces any other incarnation of its name. The member is removed
+     * when its connection closes or its heartbeats stop. Calls {@code callback} at most once, with a view that was
+     * current after this call began; an unchanged view costs no transfer.
+     */
+    void sendHeartbeat(Member member, Consumer<MembershipView> callback);
+
+    /** Registers the receiver of views that the store pushes between heartbeats. */
+    void setViewListener(Consumer<MembershipView> listener);
+
+    @Override
+    void close();
+}

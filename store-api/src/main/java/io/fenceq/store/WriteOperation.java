@@ -1,0 +1,23 @@
+package io.fenceq.store;
+
+/** A conditional write to one shard. */
+public sealed interface WriteOperation {
+    int shard();
+
+    /**
+     * If the stored epoch equals {@code expectedEpoch}, sets epoch and tenureEpoch to {@code expectedEpoch + 1} and
+     * records the owner. A repeat of the call that set the current lease succeeds again. Otherwise {@link
+     * WriteResult.Fenced}.
+     */
+    record AcquireLease(int shard, long owner, long expectedEpoch, String ownerName, long viewVersion)
+            implements WriteOperation {}
+
+    /**
+     * {@link WriteResult.Fenced} unless {@code owner} is current and {@code epoch} is not below the stored epoch. A
+     * higher epoch renews the lease, whatever the sequence. If {@code sequence == lastSequence + 1}, applies {@code
+     * mutations} and raises the shard time. A lower sequence is an idempotent success, and a higher one is {@link
+     * WriteResult.SequenceGap}.
+     */
+    record Commit(int shard, long owner, long epoch, long sequence, long shardTimeMillis, Mutations mutations)
+            implements WriteOperation {}
+}

@@ -1,0 +1,9 @@
+package io.fenceq.store.raft.consensus;
+
+/** Receives the outcome of one proposal: exactly one call, on any thread. It must not block. */
+public interface ProposalCallback<R> {
+    /** The command is durable on a majority and was applied on this replica. */
+    void onApplied(R result);
+
+    void onFailed(ProposalFailure failure);
+}

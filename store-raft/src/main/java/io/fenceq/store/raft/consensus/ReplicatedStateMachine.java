@@ -1,0 +1,54 @@
+package io.fenceq.store.raft.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The deterministic state of one Raft group on one replica. It keeps its own durable copy, which may lag behind the log.
+ *
+ * <p>The group's apply thread calls every method except {@link #saveCheckpoint}. An exception or a failed future stops
+ * the replica.
+ *
+ * @param <R> the result of a command
+ */
+public interface ReplicatedStateMachine<R> {
+    /**
+     * Returns the index of the last entry that the state reflects, or 0. After a restart this is the durable index, and
+     * the log continues with the next entry.
+     */
+    long getAppliedIndex();
+
+    /** Applies one command of the current entry. The bytes of {@code command} are on the heap and never change. */
+    R applyCommand(ByteBuffer command);
+
+    /**
+     * Ends the entry at {@code index}, which held zero or more commands. Indexes increase but can have gaps. The state
+     * may become durable only at such a boundary, atomically with its index. Results are released after this call.
+     */
+    void finishEntry(long index);
+
+    /** Starts to make every finished entry durable. The log is truncated only after the returned future completes. */
+    CompletableFuture<Void> flushState();
+
+    /**
+     * Creates {@code directory} and fills it with regular files (hard links are fine, subdirectories are not) that hold
+     * the state at an entry boundary no earlier than the last completed {@link #flushState}. Runs on a background
+     * thread, concurrently with the apply thread, and only when another replica needs a snapshot.
+     */
+    void saveCheckpoint(Path directory) throws IOException;
+
+    /**
+     * Replaces the whole state, its applied index included, with a checkpoint whose files are verified and fsynced. It
+     * may move or rename {@code directory}. The replacement is durable on return, and a crash leaves either the old state
+     * or the new one.
+     */
+    void restoreCheckpoint(Path directory) throws IOException;
+
+    /**
+     * Starts to compute a checksum of the state as of the last finished entry, without blocking later entries. Replicas
+     * with the same applied index must return the same value.
+     */
+    CompletableFuture<Long> computeChecksum();
+}

@@ -15,9 +15,9 @@ public final class Mutations {
     public static final long NEVER_EXPIRES = Long.MAX_VALUE;
     public static final int MAX_KEY_BYTES = 255;
 
-    private static final byte DELETE = 0;
-    private static final byte PUT = 1;
-    private static final byte EXPIRING_PUT = 2;
+    static final byte DELETE = 0;
+    static final byte PUT = 1;
+    static final byte EXPIRING_PUT = 2;
 
     private final byte[] encoded;
 
@@ -33,42 +33,20 @@ public final class Mutations {
 
     /** Visits each mutation, and throws {@link IllegalArgumentException} at the first malformed one. */
     public void forEach(Visitor visitor) {
-        ByteBuffer input = ByteBuffer.wrap(encoded);
-        while (input.hasRemaining()) {
-            byte kind = input.get();
-            byte[] key =
-                    readBytes(input, Byte.toUnsignedInt(requireBytes(input, 1).get()));
-            if (key.length == 0 || kind < DELETE || kind > EXPIRING_PUT) {
-                throw new IllegalArgumentException("malformed mutation: kind=" + kind + ", keyLength=" + key.length);
-            }
-            if (kind == DELETE) {
+        MutationReader reader = new MutationReader(encoded, 0, encoded.length);
+        while (reader.readNext()) {
+            byte[] key = copyBytes(reader.getKeyOffset(), reader.getKeyLength());
+            if (reader.isDelete()) {
                 visitor.delete(key);
             } else {
-                byte[] value =
-                        readBytes(input, requireBytes(input, Integer.BYTES).getInt());
                 visitor.put(
-                        key,
-                        value,
-                        kind == PUT
-                                ? NEVER_EXPIRES
-                                : requireBytes(input, Long.BYTES).getLong());
+                        key, copyBytes(reader.getValueOffset(), reader.getValueLength()), reader.getExpiresAtMillis());
             }
         }
     }
 
-    private static byte[] readBytes(ByteBuffer input, int length) {
-        requireBytes(input, length);
-        byte[] bytes = new byte[length];
-        input.get(bytes);
-        return bytes;
-    }
-
-    private static ByteBuffer requireBytes(ByteBuffer input, int length) {
-        if (length < 0 || length > input.remaining()) {
-            throw new IllegalArgumentException(
-                    "truncated mutation: length=" + length + ", remaining=" + input.remaining());
-        }
-        return input;
+    private byte[] copyBytes(int offset, int length) {
+        return Arrays.copyOfRange(encoded, offset, offset + length);
     }
 
     /** Receives mutations. It may keep the arrays. */

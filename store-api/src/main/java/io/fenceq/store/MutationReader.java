@@ -1,0 +1,78 @@
+package io.fenceq.store;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Validates and iterates encoded {@link Mutations} without copying. Offsets refer to the array given to it. */
+public final class MutationReader {
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private final byte[] encoded;
+    private final int endOffset;
+    private int position;
+    private byte kind;
+    private int keyOffset;
+    private int keyLength;
+    private int valueOffset;
+    private int valueLength;
+    private long expiresAtMillis;
+
+    public MutationReader(byte[] encoded, int offset, int length) {
+        this.encoded = encoded;
+        this.position = offset;
+        this.endOffset = offset + length;
+    }
+
+    /** Moves to the next mutation, or returns false at the end. Throws {@link IllegalArgumentException} if malformed. */
+    public boolean readNext() {
+        if (position == endOffset) return false;
+        kind = encoded[skipBytes(1)];
+        keyLength = Byte.toUnsignedInt(encoded[skipBytes(1)]);
+        if (keyLength == 0 || kind < Mutations.DELETE || kind > Mutations.EXPIRING_PUT) {
+            throw new IllegalArgumentException("malformed mutation: kind=" + kind + ", keyLength=" + keyLength);
+        }
+        keyOffset = skipBytes(keyLength);
+        valueLength = isDelete() ? 0 : (int) INT.get(encoded, skipBytes(Integer.BYTES));
+        valueOffset = skipBytes(valueLength);
+        expiresAtMillis = kind == Mutations.EXPIRING_PUT
+                ? (long) LONG.get(encoded, skipBytes(Long.BYTES))
+                : Mutations.NEVER_EXPIRES;
+        return true;
+    }
+
+    public boolean isDelete() {
+        return kind == Mutations.DELETE;
+    }
+
+    public int getKeyOffset() {
+        return keyOffset;
+    }
+
+    public int getKeyLength() {
+        return keyLength;
+    }
+
+    public int getValueOffset() {
+        return valueOffset;
+    }
+
+    public int getValueLength() {
+        return valueLength;
+    }
+
+    public long getExpiresAtMillis() {
+        return expiresAtMillis;
+    }
+
+    /** Returns the offset of the skipped bytes. */
+    private int skipBytes(int length) {
+        if (length < 0 || length > endOffset - position) {
+            throw new IllegalArgumentException(
+                    "truncated mutation: length=" + length + ", remaining=" + (endOffset - position));
+        }
+        position += length;
+        return position - length;
+    }
+}

@@ -1,0 +1,281 @@
+package io.fenceq.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An ordered stream of frames between two nodes. It never reconnects. {@link #send} and {@link #close} may be called from
+ * any thread, and the other instance methods only on the connection's event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive as pipeline events.
+public final class Connection {
+    /** A connection with more unsent bytes than this is closed, because its peer has stopped reading. */
+    public static final int MAX_OUTBOUND_BYTES = 2 * Frames.MAX_FRAME_BYTES;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+    private static final WriteBufferWaterMark WRITABLE_BYTES = new WriteBufferWaterMark(2 << 20, 4 << 20);
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /** Name lookups block, so they stay off the event loops. Each connecting connection uses at most one thread. */
+    private static final Executor RESOLVER =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("fenceq-resolver", true));
+
+    private final EventLoop eventLoop;
+    private final ConnectionListener listener;
+    private final Runnable flushTask = this::flush;
+    private final List<ByteBuf> framesBeforeOpen = new ArrayList<>();
+    private long bytesBeforeOpen;
+    private @Nullable Channel channel;
+    private @Nullable Handshake peer;
+    private boolean isFlushScheduled;
+    private boolean isClosed;
+
+    Connection(EventLoop eventLoop, ConnectionListener listener) {
+        this.eventLoop = eventLoop;
+        this.listener = listener;
+    }
+
+    /**
+     * Starts to connect to {@code address} (host:port) and returns at once, on any thread. Frames sent meanwhile are
+     * transmitted after the handshake. {@code eventLoop} comes from {@link EventLoops}.
+     */
+    public static Connection connect(
+            EventLoop eventLoop, String address, Handshake local, ConnectionListener listener) {
+        HostAndPort parsedAddress = Addresses.parseAddress(address);
+        Connection connection = new Connection(eventLoop, listener);
+        CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(parsedAddress), RESOLVER)
+                .thenAcceptAsync(resolved -> connection.connectChannel(resolved, local), eventLoop);
+        return connection;
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Returns the peer's handshake, which is known from {@link ConnectionListener#onOpen} on. */
+    public Handshake getPeer() {
+        return requireNonNull(peer, "the handshake is not complete");
+    }
+
+    /** Returns whether the handshake succeeded and the connection has not been closed. */
+    public boolean isOpen() {
+        return peer != null && !isClosed;
+    }
+
+    /** Returns whether the connection is open with at most a few MiB unsent. Bulk senders pause while it is false. */
+    public boolean isWritable() {
+        return isOpen() && requireNonNull(channel).isWritable();
+    }
+
+    /**
+     * Sends and releases {@code frame}, which comes from {@link Frames#allocateFrame}. All frames of one event loop
+     * iteration share one system call. A closed connection discards the frame.
+     *
+     * @throws IllegalArgumentException if the body exceeds {@link Frames#MAX_FRAME_BYTES}
+     */
+    public void send(ByteBuf frame) {
+        int bodyBytes = frame.writerIndex() - Frames.HEADER_BYTES;
+        if (bodyBytes > Frames.MAX_FRAME_BYTES) {
+            frame.release();
+            throw new IllegalArgumentException("frame of " + bodyBytes + " bytes exceeds " + Frames.MAX_FRAME_BYTES);
+        }
+        Frames.writeHeader(frame);
+        if (eventLoop.inEventLoop()) {
+            writeFrame(frame);
+        } else if (!tryExecute(() -> writeFrame(frame))) {
+            frame.release();
+        }
+    }
+
+    /** Transmits the frames sent so far now, instead of at the end of the event loop iteration. */
+    public void flush() {
+        isFlushScheduled = false;
+        if (isOpen()) requireNonNull(channel).flush();
+    }
+
+    /** Transmits as many unsent frames as the socket accepts without waiting, and closes the connection. */
+    public void close() {
+        if (eventLoop.inEventLoop()) {
+            flush();
+            closeWithReason("closed locally");
+        } else {
+            tryExecute(this::close);
+        }
+    }
+
+    /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
+    public void setReading(boolean isReading) {
+        if (isOpen()) requireNonNull(channel).config().setAutoRead(isReading);
+    }
+
+    private void writeFrame(ByteBuf frame) {
+        if (isClosed) {
+            frame.release();
+        } else if (getUnsentBytes() + frame.readableBytes() > MAX_OUTBOUND_BYTES) {
+            frame.release();
+            closeWithReason("more than " + MAX_OUTBOUND_BYTES + " bytes are unsent");
+        } else if (peer == null) {
+            bytesBeforeOpen += frame.readableBytes();
+            framesBeforeOpen.add(frame);
+        } else {
+            requireNonNull(channel).write(frame, channel.voidPromise());
+            if (!isFlushScheduled) {
+                isFlushScheduled = true;
+                EventLoops.runAfterIteration(eventLoop, flushTask);
+            }
+        }
+    }
+
+    private long getUnsentBytes() {
+        if (peer == null) return bytesBeforeOpen;
+        Channel openChannel = requireNonNull(channel);
+        // An inactive channel reports Long.MAX_VALUE, and its close event follows.
+        return openChannel.isActive() ? WRITABLE_BYTES.low() + openChannel.bytesBeforeWritable() : 0;
+    }
+
+    private void connectChannel(InetSocketAddress address, Handshake local) {
+        if (isClosed) return;
+        if (address.isUnresolved()) {
+            closeWithReason("unknown host " + address.getHostString());
+            return;
+        }
+        ChannelFuture connected = new Bootstrap()
+                .group(eventLoop)
+                .channel(EventLoops.getSocketChannelClass())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(new ClientHandshakeHandler(local))
+                .connect(address);
+        channel = connected.channel();
+        connected.addListener(result -> {
+            if (result.isSuccess()) {
+                connected.channel().writeAndFlush(local.encode());
+            } else {
+                closeWithReason(describe(result.cause()));
+            }
+        });
+    }
+
+    void open(Channel openChannel, Handshake peerHandshake) {
+        channel = openChannel;
+        peer = peerHandshake;
+        openChannel.config().setAllocator(Frames.ALLOCATOR).setWriteBufferWaterMark(WRITABLE_BYTES);
+        openChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        openChannel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        List<ByteBuf> frames = List.copyOf(framesBeforeOpen);
+        framesBeforeOpen.clear();
+        frames.forEach(this::writeFrame);
+        HandshakeHandler.startFrames(openChannel, new FrameHandler());
+    }
+
+    private void closeWithReason(String reason) {
+        if (isClosed) return;
+        isClosed = true;
+        framesBeforeOpen.forEach(ByteBuf::release);
+        framesBeforeOpen.clear();
+        if (channel != null && channel.isOpen()) channel.close();
+        tryExecute(() -> listener.onClose(this, reason));
+    }
+
+    /** Returns false if the event loop has stopped, which also closed its channels. */
+    private boolean tryExecute(Runnable task) {
+        try {
+            eventLoop.execute(task);
+            return true;
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+
+    static String describe(Throwable cause) {
+        return cause.getMessage() != null ? cause.getMessage() : cause.toString();
+    }
+
+    private final class ClientHandshakeHandler extends HandshakeHandler {
+        private final Handshake local;
+
+        ClientHandshakeHandler(Handshake local) {
+            this.local = local;
+        }
+
+        @Override
+        void onHandshake(Channel openChannel, Handshake peerHandshake) throws HandshakeException {
+            if (peerHandshake.isOfAnotherCluster(local.clusterId())) {
+                throw new HandshakeException(
+                        "the peer has clusterId " + peerHandshake.clusterId() + ", expected " + local.clusterId());
+            }
+            if (!isClosed) open(openChannel, peerHandshake);
+        }
+
+        @Override
+        void onFailure(Channel failedChannel, String reason) {
+            closeWithReason(reason);
+        }
+    }
+
+    private final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            try {
+                listener.onOpen(Connection.this);
+            } catch (RuntimeException e) {
+                exceptionCaught(context, e);
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            if (!isClosed) listener.onFrame(Connection.this, frame);
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            // Netty reports the change from inside flush(), where a listener does not expect a callback.
+            tryExecute(() -> {
+                try {
+                    if (isWritable()) listener.onWritable(Connection.this);
+                } catch (RuntimeException e) {
+                    exceptionCaught(context, e);
+                }
+            });
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            closeWithReason("closed by the peer");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!isClosed && !(cause instanceof IOException)) {
+                LOG.warn(
+                        "Closing the {} connection to {}",
+                        getPeer().purpose(),
+                        getPeer().nodeName(),
+                        cause);
+            }
+            closeWithReason(describe(cause));
+        }
+    }
+}

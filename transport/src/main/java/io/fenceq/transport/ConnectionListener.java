@@ -1,0 +1,21 @@
+package io.fenceq.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** Receives a connection's events on its event loop. An exception from a method closes the connection. */
+public interface ConnectionListener {
+    /** The handshake succeeded. Precedes every frame. */
+    default void onOpen(Connection connection) {}
+
+    /** {@code frame} holds one body and is released when this method returns, unless the listener retains it. */
+    void onFrame(Connection connection, ByteBuf frame);
+
+    /** {@link Connection#isWritable} became true again. */
+    default void onWritable(Connection connection) {}
+
+    /**
+     * The last event, also after a failed connect or a local {@link Connection#close}. It is called once, and never from
+     * inside a method of {@code connection}.
+     */
+    void onClose(Connection connection, String reason);
+}

@@ -1,0 +1,53 @@
+package io.fenceq.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** Creates the event loops that connections run on: epoll on Linux, NIO elsewhere. */
+public final class EventLoops {
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+    private EventLoops() {}
+
+    /** Returns an event loop with its own thread, whose name starts with {@code threadName}. */
+    public static EventLoop createEventLoop(String threadName) {
+        return new MultiThreadIoEventLoopGroup(
+                        1,
+                        new DefaultThreadFactory(threadName),
+                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                .next();
+    }
+
+    /** Closes the connections of {@code eventLoop} and waits for its thread to end. Call it from another thread. */
+    public static void stopEventLoop(EventLoop eventLoop) {
+        eventLoop
+                .parent()
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Runs {@code task} after the I/O events and ordinary tasks of the current iteration of {@code eventLoop}. */
+    public static void runAfterIteration(EventLoop eventLoop, Runnable task) {
+        if (!eventLoop.isShutdown()) ((SingleThreadEventLoop) eventLoop).executeAfterEventLoopIteration(task);
+    }
+
+    static Class<? extends Channel> getSocketChannelClass() {
+        return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    static Class<? extends ServerChannel> getServerChannelClass() {
+        return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+}

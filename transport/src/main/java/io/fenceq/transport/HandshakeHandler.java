@@ -1,0 +1,73 @@
+package io.fenceq.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the peer's handshake, on either side of a connection. Exactly one of the abstract methods ends it. */
+abstract class HandshakeHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+    private @Nullable Future<?> timeout;
+    private boolean isFinished;
+
+    /** A {@link HandshakeException} leads to {@link #onFailure}. */
+    abstract void onHandshake(Channel channel, Handshake peer) throws HandshakeException;
+
+    abstract void onFailure(Channel channel, String reason);
+
+    /** Builds the pipeline of every node-to-node channel, so a TLS handler needs to be added only here. */
+    @Override
+    public final void handlerAdded(ChannelHandlerContext context) {
+        context.pipeline().addFirst(Frames.createDecoder(Handshake.MAX_BYTES));
+        timeout = context.executor()
+                .schedule(
+                        () -> fail(context, "no handshake within " + HANDSHAKE_TIMEOUT_MILLIS + " ms"),
+                        HANDSHAKE_TIMEOUT_MILLIS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    /** Passes all further frames of {@code channel} to {@code frameHandler}. */
+    static void startFrames(Channel channel, ChannelHandler frameHandler) {
+        channel.pipeline().replace(HandshakeHandler.class, null, frameHandler);
+        channel.pipeline()
+                .replace(LengthFieldBasedFrameDecoder.class, null, Frames.createDecoder(Frames.MAX_FRAME_BYTES));
+    }
+
+    @Override
+    protected final void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws HandshakeException {
+        if (isFinished) return;
+        onHandshake(context.channel(), Handshake.decode(frame));
+        finish();
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        fail(context, "closed during the handshake");
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(
+                context,
+                cause instanceof TooLongFrameException ? "the peer is not a fenceq node" : Connection.describe(cause));
+    }
+
+    private void fail(ChannelHandlerContext context, String reason) {
+        if (isFinished) return;
+        finish();
+        onFailure(context.channel(), reason);
+    }
+
+    private void finish() {
+        isFinished = true;
+        if (timeout != null) timeout.cancel(false);
+    }
+}

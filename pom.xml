@@ -19,6 +19,7 @@
     <module>protocol</module>
     <module>transport</module>
     <module>store-api</module>
+    <module>store-testkit</module>
     <module>store-raft</module>
     <module>core</module>
     <module>broker</module>
@@ -55,6 +56,7 @@
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-protocol</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-transport</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-api</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-raft</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-core</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId><version>${project.version}</version></dependency>

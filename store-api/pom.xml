@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.fenceq</groupId><artifactId>fenceq-parent</artifactId><version>0.1.0</version></parent>
   <artifactId>fenceq-store-api</artifactId>
-  <description>The fenced key-value store interface and its conformance suite.</description>
+  <description>The fenced key-value store interface and its lease rules.</description>
 
   <dependencies>
   </dependencies>

@@ -8,7 +8,9 @@
 
   <dependencies>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-api</artifactId></dependency>
+    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-transport</artifactId></dependency>
+    <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,312 @@
+package io.fenceq.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import io.fenceq.protocol.v1.CompleteTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ExtendLeaseRequest;
+import io.fenceq.protocol.v1.ExtendLeaseResponse;
+import io.fenceq.protocol.v1.FailTaskRequest;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.ReleaseTaskRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt that a worker holds, from its hand-out until the broker has confirmed or rejected its outcome. */
+final class Attempt {
+    enum State {
+        /** An extension must succeed before the handler may start: the push was lost, or arrived too late. */
+        CONFIRMING,
+        AWAITING_SLOT,
+        RUNNING,
+        REPORTING,
+        FINISHED
+    }
+
+    private static final Logger logger = LoggerFactory.getLogger(Attempt.class);
+
+    /** After this time without a slot, the task is released to other workers. */
+    private static final long MAX_SLOT_WAIT_MILLIS = 1_000;
+
+    private static final int MAX_ERROR_LENGTH = 256;
+
+    final AttemptId id;
+
+    private final WorkerSession session;
+    private State state = State.CONFIRMING;
+    private String receipt;
+    private @Nullable LeasedTask leasedTask;
+    private @Nullable Task runningTask;
+    private Request.@Nullable Builder outcome;
+
+    /** The try in flight or awaiting its retry. The response to any other changes nothing. */
+    private @Nullable LeaseCall currentCall;
+
+    private int retryCount;
+    private long leaseMillis;
+
+    /** The lease lasts at least until this local time. */
+    private long leaseDeadlineMillis;
+
+    /** When the wait for a slot, or the handler, times out. */
+    private long stateDeadlineMillis;
+
+    private boolean isSuperseded;
+    private boolean isTimedOut;
+
+    Attempt(WorkerSession session, AttemptId id, String receipt) {
+        this.session = session;
+        this.id = id;
+        this.receipt = receipt;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    void acceptPush(LeasedTask task) {
+        leasedTask = task;
+        leaseMillis = task.getLeaseMillis();
+        leaseDeadlineMillis = task.hasWorkerDeadlineMillis() ? task.getWorkerDeadlineMillis() : Long.MIN_VALUE;
+        awaitSlot();
+    }
+
+    /** Extends the lease before the handler starts, which also fetches the task if its push was lost. */
+    void confirmLease() {
+        setState(State.CONFIRMING);
+        sendExtension();
+    }
+
+    private void awaitSlot() {
+        stateDeadlineMillis = session.environment.getTimeMillis() + MAX_SLOT_WAIT_MILLIS;
+        setState(State.AWAITING_SLOT);
+    }
+
+    /** Takes a free slot, unless the lease may have expired. */
+    void startHandler(AsyncTaskHandler handler, long nowMillis) {
+        if (nowMillis >= leaseDeadlineMillis) {
+            confirmLease();
+            return;
+        }
+        setState(State.RUNNING);
+        stateDeadlineMillis = nowMillis + session.options.getAttemptTimeout().toMillis();
+        Task task = new Task(requireNonNull(leasedTask));
+        runningTask = task;
+        session.scheduleTimer(getTimerMillis());
+        CompletionStage<?> stage;
+        try {
+            stage = requireNonNull(handler.handleTask(task), "the handler returned null");
+        } catch (Throwable cause) {
+            stage = CompletableFuture.failedFuture(cause);
+        }
+        var unused =
+                stage.whenComplete((result, cause) -> session.environment.execute(() -> finishHandler(task, cause)));
+    }
+
+    private void finishHandler(Task task, @Nullable Throwable cause) {
+        if (state != State.RUNNING) return;
+        runningTask = null;
+        if (isSuperseded) {
+            setState(State.FINISHED);
+        } else if (cause == null) {
+            // Also after a cancellation: a lease that expired can complete until the task is leased again.
+            report(Request.newBuilder().setCompleteTask(CompleteTaskRequest.getDefaultInstance()));
+        } else if (isTimedOut) {
+            String error = "the handler exceeded attemptTimeout=" + session.options.getAttemptTimeout();
+            report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
+        } else if (task.isCancelled()) {
+            release();
+        } else {
+            report(Request.newBuilder().setFailTask(describeFailure(cause)));
+        }
+        session.startHandlers();
+    }
+
+    private FailTaskRequest.Builder describeFailure(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        FailTaskRequest.Builder request = FailTaskRequest.newBuilder();
+        String error = cause.toString();
+        if (cause instanceof TaskFailedException taskFailure) {
+            taskFailure.applyTo(request);
+            error = String.valueOf(cause.getMessage());
+        } else {
+            // The message may quote the payload, so it goes only to the task's history.
+            logger.warn("The handler of {} threw {}", id, cause.getClass().getName());
+        }
+        return request.setError(Ascii.truncate(error, MAX_ERROR_LENGTH, "..."));
+    }
+
+    void release() {
+        report(Request.newBuilder().setReleaseTask(ReleaseTaskRequest.getDefaultInstance()));
+    }
+
+    /** Cancels the handler and reports nothing more. */
+    void abandon() {
+        cancelHandler();
+        setState(State.FINISHED);
+    }
+
+    private void cancelHandler() {
+        if (runningTask != null) runningTask.cancel();
+    }
+
+    /** Returns when {@link #runTimer} next has work. */
+    long getTimerMillis() {
+        if (state == State.AWAITING_SLOT) return stateDeadlineMillis;
+        if (runningTask == null || runningTask.isCancelled()) return Long.MAX_VALUE;
+        return Math.min(
+                stateDeadlineMillis, currentCall == null ? leaseDeadlineMillis - leaseMillis / 2 : leaseDeadlineMillis);
+    }
+
+    void runTimer(long nowMillis) {
+        if (state == State.AWAITING_SLOT && nowMillis >= stateDeadlineMillis) release();
+        if (runningTask == null || runningTask.isCancelled()) return;
+        isTimedOut = nowMillis >= stateDeadlineMillis;
+        if (isTimedOut || nowMillis >= leaseDeadlineMillis) {
+            currentCall = null;
+            cancelHandler();
+        } else if (currentCall == null && nowMillis >= leaseDeadlineMillis - leaseMillis * 2 / 3) {
+            // Earlier than getTimerMillis requires, so that one timer serves many attempts.
+            sendExtension();
+        }
+    }
+
+    private void report(Request.Builder request) {
+        outcome = request;
+        leasedTask = null;
+        retryCount = 0;
+        setState(State.REPORTING);
+        sendOutcome();
+    }
+
+    private void sendOutcome() {
+        Request.Builder request = requireNonNull(outcome);
+        switch (request.getOperationCase()) {
+            case COMPLETE_TASK ->
+                request.setCompleteTask(CompleteTaskRequest.newBuilder().setReceipt(receipt));
+            case FAIL_TASK -> request.getFailTaskBuilder().setReceipt(receipt);
+            default -> request.getReleaseTaskBuilder().setReceipt(receipt);
+        }
+        send(request);
+    }
+
+    private void sendExtension() {
+        boolean isClaim = state == State.CONFIRMING && leasedTask == null;
+        send(Request.newBuilder()
+                .setExtendLease(
+                        ExtendLeaseRequest.newBuilder().setReceipt(receipt).setReturnTask(isClaim)));
+    }
+
+    private void send(Request.Builder request) {
+        currentCall = new LeaseCall(request);
+        session.connection.send(currentCall);
+    }
+
+    private void handleResponse(LeaseCall call, Response response, boolean isStreamLost) {
+        Problem problem = response.getProblem();
+        if (response.getResultCase().getNumber()
+                == call.request.getOperationCase().getNumber()) {
+            currentCall = null;
+            session.retryPolicy.recordSuccess();
+            if (response.hasExtendLease()) {
+                handleExtension(response.getExtendLease(), Math.floorDiv(call.sentNanos, 1_000_000));
+            } else {
+                setState(State.FINISHED);
+            }
+        } else if (isStreamLost) {
+            send(call.request);
+        } else if (problem.getCode() == ErrorCode.STALE_EPOCH && retryCount == 0) {
+            retryCount++;
+            sendExtension();
+        } else if (problem.getCode() == ErrorCode.STALE_EPOCH) {
+            scheduleRetry(call, this::sendExtension);
+        } else if (problem.getRetryable() || !response.hasProblem()) {
+            scheduleRetry(call, () -> send(call.request));
+        } else {
+            handleRejection(problem);
+        }
+    }
+
+    private void scheduleRetry(LeaseCall failedCall, Runnable retry) {
+        session.environment.schedule(session.retryPolicy.reserveRetryDelayMillis(retryCount++), () -> {
+            if (currentCall == failedCall) retry.run();
+        });
+    }
+
+    private void handleExtension(ExtendLeaseResponse extension, long sentMillis) {
+        receipt = extension.getReceipt();
+        leaseMillis = extension.getLeaseMillis();
+        leaseDeadlineMillis = sentMillis + leaseMillis;
+        if (state == State.REPORTING) {
+            sendOutcome();
+            return;
+        }
+        retryCount = 0;
+        if (state == State.RUNNING) {
+            session.scheduleTimer(getTimerMillis());
+            return;
+        }
+        if (leasedTask == null) {
+            leasedTask = extension.getTask();
+            session.options.getListener().onHandOut(leasedTask, true);
+        }
+        awaitSlot();
+        session.startHandlers();
+    }
+
+    private void handleRejection(Problem problem) {
+        currentCall = null;
+        if (state != State.CONFIRMING) {
+            logger.warn("The lease of {} is lost: {}: {}", id, problem.getCode(), problem.getDetail());
+        }
+        if (state == State.RUNNING) {
+            isSuperseded = true;
+            cancelHandler();
+        } else {
+            setState(State.FINISHED);
+        }
+    }
+
+    private void setState(State newState) {
+        State oldState = state;
+        state = newState;
+        currentCall = null;
+        session.recordTransition(this, oldState);
+    }
+
+    private final class LeaseCall extends Exchange {
+        private @Nullable Request sentRequest;
+        private long sentNanos;
+
+        LeaseCall(Request.Builder request) {
+            super(request, Long.MAX_VALUE);
+        }
+
+        @Override
+        boolean isAbandoned() {
+            return currentCall != this;
+        }
+
+        @Override
+        void onSent(Request request) {
+            sentRequest = request;
+            sentNanos = session.environment.getTimeNanos();
+            session.options.getListener().onTrySent(id, request);
+        }
+
+        @Override
+        void onResponse(Response response, boolean isStreamLost) {
+            if (sentRequest != null) session.options.getListener().onTryEnded(id, sentRequest, response, sentNanos);
+            if (currentCall == this) handleResponse(this, response, isStreamLost);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.fenceq.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link FenceqClient}. Immutable. */
+public final class ClientOptions {
+    private final List<String> addresses;
+    private @Nullable ClientResources resources;
+    private Duration callTimeout = Duration.ofSeconds(30);
+    private int maxPendingCalls = 100_000;
+    private long maxPendingBytes = 64L << 20;
+
+    private ClientOptions(List<String> addresses) {
+        this.addresses = addresses;
+    }
+
+    /** {@code addresses} are brokers as host:port. Any broker serves any call; the others are for failover. */
+    public static ClientOptions of(List<String> addresses) {
+        checkArgument(!addresses.isEmpty(), "addresses must not be empty");
+        for (String address : addresses) {
+            HostAndPort parsed = HostAndPort.fromString(address);
+            checkArgument(
+                    parsed.hasPort() && !parsed.getHost().isEmpty() && !address.contains("/"),
+                    "address must have the form host:port: '%s'",
+                    address);
+        }
+        return new ClientOptions(List.copyOf(addresses));
+    }
+
+    /** Uses shared threads, which the caller closes after the client. By default a client has its own. */
+    public ClientOptions withResources(ClientResources resources) {
+        return copyWith(copy -> copy.resources = resources);
+    }
+
+    /** Limits a call with all its retries. Default 30 s. */
+    public ClientOptions withCallTimeout(Duration callTimeout) {
+        Durations.checkRange("callTimeout", callTimeout, Duration.ofMillis(1), Durations.MAX_TIMEOUT);
+        return copyWith(copy -> copy.callTimeout = callTimeout);
+    }
+
+    /** Limits the calls without a result; a further one fails with OVERLOADED. Default 100,000. */
+    public ClientOptions withMaxPendingCalls(int maxPendingCalls) {
+        checkArgument(maxPendingCalls > 0, "maxPendingCalls must be positive: %s", maxPendingCalls);
+        return copyWith(copy -> copy.maxPendingCalls = maxPendingCalls);
+    }
+
+    /** Limits the size of the calls without a result; a further one fails with OVERLOADED. Default 64 MiB. */
+    public ClientOptions withMaxPendingBytes(long maxPendingBytes) {
+        checkArgument(maxPendingBytes > 0, "maxPendingBytes must be positive: %s", maxPendingBytes);
+        return copyWith(copy -> copy.maxPendingBytes = maxPendingBytes);
+    }
+
+    List<String> getAddresses() {
+        return addresses;
+    }
+
+    @Nullable
+    ClientResources getResources() {
+        return resources;
+    }
+
+    Duration getCallTimeout() {
+        return callTimeout;
+    }
+
+    int getMaxPendingCalls() {
+        return maxPendingCalls;
+    }
+
+    long getMaxPendingBytes() {
+        return maxPendingBytes;
+    }
+
+    private ClientOptions copyWith(Consumer<ClientOptions> change) {
+        var copy = new ClientOptions(addresses);
+        copy.resources = resources;
+        copy.callTimeout = callTimeout;
+        copy.maxPendingCalls = maxPendingCalls;
+        copy.maxPendingBytes = maxPendingBytes;
+        change.accept(copy);
+        return copy;
+    }
+}

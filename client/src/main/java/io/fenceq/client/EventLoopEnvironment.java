@@ -1,0 +1,70 @@
+package io.fenceq.client;
+
+import com.google.common.net.HostAndPort;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** Runs a producer or worker on the Netty event loop that also serves its connections. */
+final class EventLoopEnvironment implements ClientEnvironment {
+    private static final int MAX_INBOUND_FRAME_BYTES = 256 << 20;
+
+    /** A fixed window also turns off the pings with which gRPC estimates one. */
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
+    private final EventLoop eventLoop;
+    private final Executor resolverExecutor;
+    private final RandomGenerator random;
+
+    EventLoopEnvironment(EventLoop eventLoop, Executor resolverExecutor, RandomGenerator random) {
+        this.eventLoop = eventLoop;
+        this.resolverExecutor = resolverExecutor;
+        this.random = random;
+    }
+
+    @Override
+    public long getTimeNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable action) {
+        eventLoop.execute(action);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable action) {
+        var unused = eventLoop.schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public Link<ClientFrame> connect(String address, LinkListener<ServerFrame> listener) {
+        HostAndPort broker = HostAndPort.fromString(address);
+        // One channel per stream: BrokerConnection decides when and where to reconnect, not gRPC.
+        ManagedChannel channel = NettyChannelBuilder.forAddress(broker.getHost(), broker.getPort())
+                .eventLoopGroup(eventLoop)
+                .channelType(NioSocketChannel.class)
+                .executor(eventLoop)
+                .offloadExecutor(resolverExecutor)
+                .disableServiceConfigLookUp()
+                .disableRetry()
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_INBOUND_FRAME_BYTES)
+                .usePlaintext()
+                .build();
+        return GrpcLink.open(channel, this, listener);
+    }
+}

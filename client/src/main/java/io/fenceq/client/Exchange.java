@@ -1,0 +1,32 @@
+package io.fenceq.client;
+
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+
+/** One try of a request. It ends with exactly one call of {@link #onResponse}, unless the connection is closed. */
+abstract class Exchange {
+    final Request.Builder request;
+
+    /** The time at which the connection stops waiting, whether or not it has sent the request. */
+    long deadlineMillis;
+
+    Exchange(Request.Builder request, long deadlineMillis) {
+        this.request = request;
+        this.deadlineMillis = deadlineMillis;
+    }
+
+    /** Returns whether the request is no longer worth sending. If it is not sent, it gets no response. */
+    boolean isAbandoned() {
+        return false;
+    }
+
+    /** Called before {@code sentRequest} is written. */
+    void onSent(Request sentRequest) {}
+
+    /**
+     * Receives the broker's response, or a problem created locally.
+     *
+     * @param isStreamLost whether the stream ended first, so that a retry needs no backoff beyond the reconnection
+     */
+    abstract void onResponse(Response response, boolean isStreamLost);
+}

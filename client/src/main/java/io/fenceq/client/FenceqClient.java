@@ -1,0 +1,168 @@
+package io.fenceq.client;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.protocol.v1.CreateQueueRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.GetTaskRequest;
+import io.fenceq.protocol.v1.Queue;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enqueues tasks, administers queues and starts workers. Thread-safe; one client per process is enough. Calls share one
+ * connection, which opens at the first call and fails over between the brokers.
+ *
+ * <p>A call is retried until it has a definite result or reaches the call timeout, and then fails with a {@link
+ * FenceqException}. Futures complete on an event loop, so their dependents must not block.
+ */
+public final class FenceqClient implements AutoCloseable {
+    private final ClientOptions options;
+    private final ClientResources resources;
+    private final Producer producer;
+    private final CallInbox inbox;
+    private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
+    private boolean isClosed;
+
+    private FenceqClient(ClientOptions options) {
+        this.options = options;
+        this.resources = Objects.requireNonNullElseGet(options.getResources(), () -> ClientResources.create(1));
+        ClientEnvironment environment = resources.createEnvironment();
+        this.producer = new Producer(environment, options);
+        this.inbox = new CallInbox(environment);
+    }
+
+    /** {@code addresses} are brokers as host:port, separated by commas. */
+    public static FenceqClient connect(String addresses) {
+        return connect(ClientOptions.of(Splitter.on(',').trimResults().splitToList(addresses)));
+    }
+
+    public static FenceqClient connect(ClientOptions options) {
+        return new FenceqClient(options);
+    }
+
+    /** Returns after the task is committed. See {@link #enqueueTaskAsync}. */
+    @CanIgnoreReturnValue
+    public EnqueueTaskResponse enqueueTask(String queue, TaskRequest task) {
+        return BlockingCalls.await(() -> enqueueTaskAsync(queue, task));
+    }
+
+    /**
+     * Enqueues {@code task}; the future completes after the commit. Tasks with one ordering key and ordering group are
+     * committed in call order. If one fails, the later ones fail with {@link OrderingKeySuspendedException} until it is
+     * enqueued successfully or {@link #resumeOrderingKey} is called. Cancelling the future does not stop the call.
+     */
+    public CompletableFuture<EnqueueTaskResponse> enqueueTaskAsync(String queue, TaskRequest task) {
+        EnqueueTaskRequest request = task.toProto(queue);
+        var result = new CompletableFuture<EnqueueTaskResponse>();
+        inbox.add(() -> producer.enqueueTask(request, result));
+        return result;
+    }
+
+    /**
+     * Accepts enqueues for {@code orderingKey} again after one to {@code queue} has failed. If its outcome was unknown,
+     * the failed task can still be committed, after later ones.
+     */
+    public void resumeOrderingKey(String queue, String orderingKey) {
+        requireNonNull(queue, "queue");
+        requireNonNull(orderingKey, "orderingKey");
+        inbox.add(() -> producer.resumeOrderingKey(queue, orderingKey));
+    }
+
+    /** Calls {@link #resumeOrderingKey} for every suspended key. */
+    public void resumeAllOrderingKeys() {
+        inbox.add(producer::resumeAllOrderingKeys);
+    }
+
+    /** Creates a queue with default settings, or confirms an identical one. */
+    @CanIgnoreReturnValue
+    public Queue createQueue(String queue, String orderingGroup) {
+        return createQueue(CreateQueueRequest.newBuilder()
+                .setQueue(queue)
+                .setOrderingGroup(orderingGroup)
+                .build());
+    }
+
+    @CanIgnoreReturnValue
+    public Queue createQueue(CreateQueueRequest request) {
+        return call(Request.newBuilder().setCreateQueue(request)).getCreateQueue();
+    }
+
+    public Queue getQueue(String queue) {
+        return call(Request.newBuilder()
+                        .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)))
+                .getGetQueue();
+    }
+
+    /** {@code orderingKey} is needed to find a keyed task in a queue with several partitions. */
+    public TaskStatus getTask(String queue, String taskKey, @Nullable String orderingKey) {
+        GetTaskRequest.Builder request =
+                GetTaskRequest.newBuilder().setQueue(queue).setTaskKey(taskKey);
+        if (orderingKey != null) request.setOrderingKey(orderingKey);
+        return call(Request.newBuilder().setGetTask(request)).getGetTask();
+    }
+
+    /**
+     * Runs any operation of the API, with retries and in no particular order. An enqueue made this way is not ordered
+     * with other calls. A problem fails the future with a {@link FenceqException}.
+     */
+    public CompletableFuture<Response> callAsync(Request request) {
+        requireNonNull(request, "request");
+        var result = new CompletableFuture<Response>();
+        inbox.add(() -> producer.call(request, result));
+        return result;
+    }
+
+    private Response call(Request.Builder request) {
+        return BlockingCalls.await(() -> callAsync(request.build()));
+    }
+
+    /** Starts a worker for {@code queue}: a name, or a prefix ending in "*". */
+    public Worker startWorker(String queue, WorkerOptions workerOptions, TaskHandler handler) {
+        return startWorker(List.of(queue), workerOptions, handler);
+    }
+
+    public Worker startWorker(List<String> queues, WorkerOptions workerOptions, TaskHandler handler) {
+        return startAsyncWorker(
+                queues, workerOptions, new BlockingHandlerAdapter(handler, resources.getHandlerExecutor()));
+    }
+
+    /** Starts a worker that needs no thread of its own. */
+    public synchronized Worker startAsyncWorker(
+            List<String> queues, WorkerOptions workerOptions, AsyncTaskHandler handler) {
+        checkState(!isClosed, "the client is closed");
+        ClientEnvironment environment = resources.createEnvironment();
+        var session = new WorkerSession(environment, options.getAddresses(), queues, workerOptions, handler);
+        var worker = new Worker(environment, session);
+        workers.add(worker);
+        var unused = session.whenTerminated().whenComplete((result, refusal) -> workers.remove(worker));
+        environment.execute(session::start);
+        return worker;
+    }
+
+    /** {@linkplain Worker#shutdown Shuts down} this client's workers, then waits for the result of every call. */
+    @Override
+    public void close() {
+        BlockingCalls.checkMayBlock();
+        synchronized (this) {
+            if (isClosed) return;
+            isClosed = true;
+        }
+        workers.stream().map(Worker::shutdown).toList().forEach(CompletableFuture::join);
+        inbox.close(producer::shutdown);
+        producer.whenTerminated().join();
+        if (options.getResources() == null) resources.close();
+    }
+}

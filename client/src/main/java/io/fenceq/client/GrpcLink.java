@@ -1,0 +1,76 @@
+package io.fenceq.client;
+
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One OpenStream call that owns its channel. The channel's executor is the environment's thread. */
+final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<ClientFrame> {
+    private static final Logger logger = LoggerFactory.getLogger(GrpcLink.class);
+
+    /** How long the broker may take to end the call after this side has closed it. */
+    private static final long CLOSE_TIMEOUT_MILLIS = 1_000;
+
+    private final ManagedChannel channel;
+    private final ClientCall<ClientFrame, ServerFrame> call;
+    private final ClientEnvironment environment;
+    private final LinkListener<ServerFrame> listener;
+    private boolean isClosed;
+
+    private GrpcLink(ManagedChannel channel, ClientEnvironment environment, LinkListener<ServerFrame> listener) {
+        this.channel = channel;
+        this.call = channel.newCall(FenceqGrpc.getOpenStreamMethod(), CallOptions.DEFAULT);
+        this.environment = environment;
+        this.listener = listener;
+    }
+
+    static GrpcLink open(ManagedChannel channel, ClientEnvironment environment, LinkListener<ServerFrame> listener) {
+        var link = new GrpcLink(channel, environment, listener);
+        link.call.start(link, new Metadata());
+        link.call.request(Integer.MAX_VALUE);
+        return link;
+    }
+
+    @Override
+    public void send(ClientFrame frame) {
+        if (!isClosed) call.sendMessage(frame);
+    }
+
+    @Override
+    public void close() {
+        if (isClosed) return;
+        isClosed = true;
+        call.halfClose();
+        channel.shutdown();
+        environment.schedule(CLOSE_TIMEOUT_MILLIS, channel::shutdownNow);
+    }
+
+    @Override
+    public void onMessage(ServerFrame frame) {
+        if (!isClosed) listener.onFrame(frame);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+        channel.shutdownNow();
+        if (isClosed) return;
+        logger.debug("The stream to {} ended: {}", channel.authority(), status);
+        Problem problem = trailers.get(Problems.TRAILER);
+        if (problem != null)
+            listener.onFrame(ServerFrame.newBuilder().setProblem(problem).build());
+        if (isClosed) return;
+        isClosed = true;
+        listener.onClosed();
+    }
+}

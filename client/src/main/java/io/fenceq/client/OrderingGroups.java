@@ -1,0 +1,86 @@
+package io.fenceq.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.Queue;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Caches the ordering group of each queue, and looks it up on request. A failed lookup leaves the group unknown. */
+final class OrderingGroups {
+    private static final int MAX_CACHED_QUEUES = 200_000;
+    private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
+    private static final long LOOKUP_RETRY_MILLIS = 1_000;
+
+    private final ClientEnvironment environment;
+    private final RetryingCaller caller;
+    private final Consumer<String> onLookupEnded;
+    private final Map<String, String> groupsByQueue = new LinkedHashMap<>();
+    private final Map<String, Set<String>> waitingKeysByQueue = new HashMap<>();
+    private final Set<String> recentlyFailedQueues = new HashSet<>();
+
+    /** {@code onLookupEnded} receives each ordering key that was passed to {@link #startLookup}. */
+    OrderingGroups(ClientEnvironment environment, RetryingCaller caller, Consumer<String> onLookupEnded) {
+        this.environment = environment;
+        this.caller = caller;
+        this.onLookupEnded = onLookupEnded;
+    }
+
+    @Nullable
+    String findGroup(String queue) {
+        return groupsByQueue.get(queue);
+    }
+
+    /** Returns whether the queues are known to share their key order. */
+    boolean isSameGroup(String queue, String otherQueue) {
+        if (queue.equals(otherQueue)) return true;
+        String group = findGroup(queue);
+        return group != null && group.equals(findGroup(otherQueue));
+    }
+
+    void recordQueue(Queue queue) {
+        groupsByQueue.put(queue.getQueue(), queue.getOrderingGroup());
+        if (groupsByQueue.size() > MAX_CACHED_QUEUES)
+            forgetQueue(groupsByQueue.keySet().iterator().next());
+    }
+
+    void forgetQueue(String queue) {
+        groupsByQueue.remove(queue);
+    }
+
+    /** Returns whether a lookup of {@code queue} is now in progress, which is false shortly after one has failed. */
+    boolean startLookup(String queue, String orderingKey) {
+        if (recentlyFailedQueues.contains(queue)) return false;
+        Set<String> waitingKeys = waitingKeysByQueue.get(queue);
+        if (waitingKeys == null) {
+            waitingKeys = new LinkedHashSet<>();
+            waitingKeysByQueue.put(queue, waitingKeys);
+            caller.call(
+                    Request.newBuilder()
+                            .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)),
+                    environment.getTimeMillis() + LOOKUP_TIMEOUT_MILLIS,
+                    (response, mayBeApplied) -> finishLookup(queue, response));
+        }
+        waitingKeys.add(orderingKey);
+        return true;
+    }
+
+    private void finishLookup(String queue, Response response) {
+        if (response.hasGetQueue()) {
+            recordQueue(response.getGetQueue());
+        } else {
+            recentlyFailedQueues.add(queue);
+            environment.schedule(LOOKUP_RETRY_MILLIS, () -> recentlyFailedQueues.remove(queue));
+        }
+        requireNonNull(waitingKeysByQueue.remove(queue)).forEach(onLookupEnded);
+    }
+}

@@ -1,0 +1,35 @@
+package io.fenceq.client;
+
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+
+/**
+ * An enqueue was rejected because an earlier one with its ordering key failed. Enqueue the failed task again, or call
+ * {@link FenceqClient#resumeOrderingKey}.
+ */
+public final class OrderingKeySuspendedException extends FenceqException {
+    private static final long serialVersionUID = 1;
+
+    private OrderingKeySuspendedException(String detail, boolean mayBeApplied) {
+        super(Problem.newBuilder()
+                .setCode(mayBeApplied ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE)
+                .setDetail(detail)
+                .build());
+    }
+
+    static OrderingKeySuspendedException create(EnqueueTaskRequest failedTask, boolean mayBeApplied) {
+        return new OrderingKeySuspendedException(
+                "orderingKey '" + failedTask.getOrderingKey()
+                        + "' is suspended because the enqueue of taskKey '" + failedTask.getTaskKey() + "' to queue '"
+                        + failedTask.getQueue() + "' failed; enqueue that task again or call resumeOrderingKey",
+                mayBeApplied);
+    }
+
+    static OrderingKeySuspendedException createForAllKeys(boolean mayBeApplied) {
+        return new OrderingKeySuspendedException(
+                "all ordering keys are suspended because more than " + KeySequencer.MAX_MARKERS
+                        + " failed enqueues are unresolved; call resumeAllOrderingKeys",
+                mayBeApplied);
+    }
+}

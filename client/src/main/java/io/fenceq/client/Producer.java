@@ -1,0 +1,145 @@
+package io.fenceq.client;
+
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic logic behind the calls of {@link FenceqClient}, which applications use instead. All methods run on
+ * the environment's thread, which also completes the futures; their dependents must not call this class directly.
+ */
+public final class Producer {
+    private final ClientEnvironment environment;
+    private final ClientOptions options;
+    private final BrokerConnection connection;
+    private final RetryingCaller caller;
+    private final KeySequencer sequencer;
+    private final KeySequencer.Results results = new EnqueueResults();
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private int pendingCallCount;
+    private long pendingBytes;
+    private boolean isStopping;
+
+    public Producer(ClientEnvironment environment, ClientOptions options) {
+        this.environment = environment;
+        this.options = options;
+        this.connection = new BrokerConnection(environment, options.getAddresses(), new BrokerConnection.Observer() {});
+        this.caller = new RetryingCaller(environment, connection);
+        this.sequencer = new KeySequencer(environment, caller, results);
+    }
+
+    /** See {@link FenceqClient#enqueueTaskAsync}. */
+    public void enqueueTask(EnqueueTaskRequest task, CompletableFuture<EnqueueTaskResponse> result) {
+        Problem refusal = reserveBuffer(task.getSerializedSize());
+        var enqueue = new PendingEnqueue(task, computeDeadlineMillis(), result);
+        if (task.hasOrderingKey()) {
+            sequencer.add(enqueue, refusal);
+        } else if (refusal != null) {
+            results.fail(enqueue, FenceqException.create(refusal, false));
+        } else {
+            caller.call(Request.newBuilder().setEnqueueTask(task), enqueue.deadlineMillis, (response, mayBeApplied) -> {
+                if (response.hasProblem()) {
+                    results.fail(enqueue, FenceqException.create(response.getProblem(), mayBeApplied));
+                } else {
+                    results.succeed(enqueue, response.getEnqueueTask());
+                }
+            });
+        }
+    }
+
+    /** See {@link FenceqClient#callAsync}. */
+    public void call(Request request, CompletableFuture<Response> result) {
+        int requestBytes = request.getSerializedSize();
+        RetryingCaller.Callback callback = (response, mayBeApplied) -> {
+            if (response.hasCreateQueue()) sequencer.getGroups().recordQueue(response.getCreateQueue());
+            if (response.hasGetQueue()) sequencer.getGroups().recordQueue(response.getGetQueue());
+            if (response.hasProblem()) {
+                result.completeExceptionally(
+                        FenceqException.create(response.getProblem(), mayBeApplied && !isReadOnly(request)));
+            } else {
+                result.complete(response);
+            }
+            releaseBuffer(requestBytes);
+        };
+        Problem refusal = reserveBuffer(requestBytes);
+        if (refusal == null) {
+            caller.call(request.toBuilder(), computeDeadlineMillis(), callback);
+        } else {
+            callback.onResult(Response.newBuilder().setProblem(refusal).build(), false);
+        }
+    }
+
+    /** See {@link FenceqClient#resumeOrderingKey}. */
+    public void resumeOrderingKey(String queue, String orderingKey) {
+        sequencer.resumeKey(queue, orderingKey);
+    }
+
+    /** See {@link FenceqClient#resumeAllOrderingKeys}. */
+    public void resumeAllOrderingKeys() {
+        sequencer.resumeAllKeys();
+    }
+
+    /** Closes the connection once every call has its result. No call may follow. */
+    public void shutdown() {
+        isStopping = true;
+        terminateIfIdle();
+    }
+
+    /** Completes when a shutdown has ended. Any thread may call this method. */
+    public CompletableFuture<Void> whenTerminated() {
+        return termination;
+    }
+
+    private static boolean isReadOnly(Request request) {
+        String operation = request.getOperationCase().name();
+        return operation.startsWith("GET_") || operation.startsWith("LIST_");
+    }
+
+    private long computeDeadlineMillis() {
+        return environment.getTimeMillis() + options.getCallTimeout().toMillis();
+    }
+
+    /** Counts a call until {@link #releaseBuffer}, and returns a problem if it exceeds a limit. */
+    private @Nullable Problem reserveBuffer(int byteCount) {
+        pendingCallCount++;
+        pendingBytes += byteCount;
+        boolean isFull = pendingCallCount > options.getMaxPendingCalls() || pendingBytes > options.getMaxPendingBytes();
+        if (!isFull || pendingCallCount == 1) return null;
+        return Problems.create(
+                ErrorCode.OVERLOADED,
+                "the client's buffer is full: maxPendingCalls=" + options.getMaxPendingCalls() + ", maxPendingBytes="
+                        + options.getMaxPendingBytes());
+    }
+
+    private void releaseBuffer(int byteCount) {
+        pendingCallCount--;
+        pendingBytes -= byteCount;
+        terminateIfIdle();
+    }
+
+    private void terminateIfIdle() {
+        if (!isStopping || pendingCallCount > 0) return;
+        connection.close();
+        termination.complete(null);
+    }
+
+    private final class EnqueueResults implements KeySequencer.Results {
+        @Override
+        public void succeed(PendingEnqueue enqueue, EnqueueTaskResponse response) {
+            enqueue.result.complete(response);
+            releaseBuffer(enqueue.task.getSerializedSize());
+        }
+
+        @Override
+        public void fail(PendingEnqueue enqueue, FenceqException exception) {
+            enqueue.result.completeExceptionally(exception);
+            releaseBuffer(enqueue.task.getSerializedSize());
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.fenceq.client;
+
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline. */
+final class RetryingCaller {
+    interface Callback {
+        /**
+         * Receives the last response. If any task of an EnqueueTasks request was refused, it is that problem.
+         *
+         * @param mayBeApplied whether some try was applied or may still be, although {@code response} is a problem
+         */
+        void onResult(Response response, boolean mayBeApplied);
+    }
+
+    private final ClientEnvironment environment;
+    private final BrokerConnection connection;
+    private final RetryPolicy retryPolicy;
+
+    RetryingCaller(ClientEnvironment environment, BrokerConnection connection) {
+        this.environment = environment;
+        this.connection = connection;
+        this.retryPolicy = new RetryPolicy(environment);
+    }
+
+    void call(Request.Builder request, long deadlineMillis, Callback callback) {
+        connection.send(new RetryingCall(request, deadlineMillis, callback));
+    }
+
+    private final class RetryingCall extends Exchange {
+        private final long callDeadlineMillis;
+        private final Callback callback;
+        private int retryCount;
+        private boolean mayBeApplied;
+
+        RetryingCall(Request.Builder request, long deadlineMillis, Callback callback) {
+            super(request, deadlineMillis);
+            this.callDeadlineMillis = deadlineMillis;
+            this.callback = callback;
+        }
+
+        @Override
+        void onResponse(Response response, boolean isStreamLost) {
+            Problem problem = findProblem(response);
+            if (problem == null) {
+                retryPolicy.recordSuccess();
+                callback.onResult(response, true);
+                return;
+            }
+            mayBeApplied |= problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+            if (!problem.getRetryable() || !scheduleRetry(isStreamLost)) {
+                callback.onResult(Response.newBuilder().setProblem(problem).build(), mayBeApplied);
+            }
+        }
+
+        private boolean scheduleRetry(boolean isStreamLost) {
+            long delayMillis = isStreamLost ? 0 : retryPolicy.reserveRetryDelayMillis(retryCount++);
+            if (environment.getTimeMillis() + delayMillis >= callDeadlineMillis) return false;
+            deadlineMillis = callDeadlineMillis;
+            if (isStreamLost) {
+                connection.send(this);
+            } else {
+                environment.schedule(delayMillis, () -> connection.send(this));
+            }
+            return true;
+        }
+
+        private @Nullable Problem findProblem(Response response) {
+            if (response.hasProblem()) return response.getProblem();
+            List<EnqueueResult> results = response.getEnqueueTasks().getResultsList();
+            if (response.getResultCase().getNumber()
+                            != request.getOperationCase().getNumber()
+                    || results.size() != request.getEnqueueTasks().getTasksCount()) {
+                return Problems.create(
+                        ErrorCode.OUTCOME_UNKNOWN, "the response has no result for " + request.getOperationCase());
+            }
+            if (results.isEmpty()) return null;
+            Problem problem = null;
+            boolean isPartlyApplied = false;
+            for (EnqueueResult result : results) {
+                if (problem == null && !result.hasTask()) problem = result.getProblem();
+                isPartlyApplied |= result.hasTask() || result.getProblem().getCode() == ErrorCode.OUTCOME_UNKNOWN;
+            }
+            mayBeApplied |= isPartlyApplied;
+            return problem;
+        }
+    }
+}

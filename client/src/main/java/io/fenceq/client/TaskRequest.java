@@ -1,0 +1,64 @@
+package io.fenceq.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import java.time.Duration;
+
+/** A task to enqueue. Immutable. */
+public final class TaskRequest {
+    private final EnqueueTaskRequest task;
+
+    private TaskRequest(EnqueueTaskRequest.Builder task) {
+        this.task = task.build();
+    }
+
+    /** {@code taskKey} identifies the task: enqueueing it again creates no second task. */
+    public static TaskRequest of(String taskKey, ByteString payload) {
+        return new TaskRequest(EnqueueTaskRequest.newBuilder()
+                .setTaskKey(checkUnicode("taskKey", taskKey))
+                .setPayload(payload));
+    }
+
+    public static TaskRequest of(String taskKey, byte[] payload) {
+        return of(taskKey, ByteString.copyFrom(payload));
+    }
+
+    /** Encodes {@code payload} as UTF-8. */
+    public static TaskRequest of(String taskKey, String payload) {
+        return of(taskKey, ByteString.copyFromUtf8(payload));
+    }
+
+    /** Tasks with one ordering key, in all queues of an ordering group, are handled one at a time and in order. */
+    public TaskRequest withOrderingKey(String orderingKey) {
+        return new TaskRequest(task.toBuilder().setOrderingKey(checkUnicode("orderingKey", orderingKey)));
+    }
+
+    public TaskRequest withHeader(String name, String value) {
+        return new TaskRequest(task.toBuilder().putHeaders(name, value));
+    }
+
+    /** The task is not handed out before {@code delay} has passed, and holds its ordering key meanwhile. */
+    public TaskRequest withDelay(Duration delay) {
+        return new TaskRequest(task.toBuilder().setDelayMillis(delay.toMillis()));
+    }
+
+    EnqueueTaskRequest toProto(String queue) {
+        return task.toBuilder().setQueue(queue).build();
+    }
+
+    /** Protobuf encodes an unpaired surrogate as "?", which would make distinct keys equal. */
+    private static String checkUnicode(String name, String key) {
+        for (int index = 0; index < key.length(); ) {
+            int codePoint = key.codePointAt(index);
+            checkArgument(
+                    codePoint < Character.MIN_SURROGATE || codePoint > Character.MAX_SURROGATE,
+                    "%s has an unpaired surrogate at index %s",
+                    name,
+                    index);
+            index += Character.charCount(codePoint);
+        }
+        return key;
+    }
+}

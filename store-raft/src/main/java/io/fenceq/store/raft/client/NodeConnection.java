@@ -1,0 +1,118 @@
+package io.fenceq.store.raft.client;
+
+import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.transport.Connection;
+import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Handshake;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a connection to one store node, and the state that the node last pushed. Delays are counted in ticks, not
+ * elapsed time, so a pause of this process closes no connection.
+ */
+final class NodeConnection implements ConnectionListener {
+    static final long TICK_MILLIS = 50;
+    static final long RECONNECT_DELAY_MILLIS = 200;
+
+    private static final long PING_INTERVAL_MILLIS = 1_000;
+
+    /** Replaces a connection that TCP would retransmit on for minutes. Failover does not wait for this timeout. */
+    private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
+
+    interface Listener {
+        void onStateChange();
+
+        void onMessage(NodeConnection node, byte type, long requestId, ByteBuf body);
+    }
+
+    private final EventLoop eventLoop;
+    private final String address;
+    private final Handshake handshake;
+    private final Listener listener;
+    private @Nullable Connection connection;
+    private @Nullable NodeState state;
+    private String condition = "connecting";
+    private long idleMillis = RECONNECT_DELAY_MILLIS;
+
+    NodeConnection(EventLoop eventLoop, String address, Handshake handshake, Listener listener) {
+        this.eventLoop = eventLoop;
+        this.address = address;
+        this.handshake = handshake;
+        this.listener = listener;
+    }
+
+    long getLeaderTerm(int group) {
+        return state == null ? NodeState.NOT_LEADER : state.leaderTermByGroup().get(group);
+    }
+
+    boolean isSpaceLow() {
+        return state != null && state.isSpaceLow();
+    }
+
+    String describeCondition() {
+        return address + ": " + condition;
+    }
+
+    /** Releases {@code frame}. Without a connection it is discarded, and a state change follows. */
+    void send(ByteBuf frame) {
+        if (connection == null) {
+            frame.release();
+        } else {
+            connection.send(frame);
+        }
+    }
+
+    void tick() {
+        idleMillis += TICK_MILLIS;
+        if (connection == null) {
+            if (idleMillis < RECONNECT_DELAY_MILLIS) return;
+            idleMillis = 0;
+            connection = Connection.connect(eventLoop, address, handshake, this);
+        } else if (idleMillis >= SILENCE_TIMEOUT_MILLIS) {
+            disconnect("no reply within " + SILENCE_TIMEOUT_MILLIS + " ms");
+        } else if (idleMillis % PING_INTERVAL_MILLIS == 0) {
+            send(Messages.startFrame(Messages.PING, Messages.NO_REQUEST_ID));
+        }
+    }
+
+    void close() {
+        if (connection != null) connection.close();
+        connection = null;
+        state = null;
+    }
+
+    @Override
+    public void onOpen(Connection opened) {
+        // The handshake has refused every other known cluster ID. An empty node could still join another cluster.
+        if (opened.getPeer().clusterId() != handshake.clusterId()) disconnect("not initialized");
+    }
+
+    @Override
+    public void onFrame(Connection source, ByteBuf frame) {
+        idleMillis = 0;
+        byte type = frame.readByte();
+        long requestId = frame.readLong();
+        if (type == Messages.NODE_STATE) {
+            state = NodeState.decode(frame);
+            condition = "connected";
+            listener.onStateChange();
+        } else {
+            listener.onMessage(this, type, requestId, frame);
+        }
+    }
+
+    @Override
+    public void onClose(Connection closed, String reason) {
+        if (closed.equals(connection)) disconnect(reason);
+    }
+
+    private void disconnect(String reason) {
+        close();
+        condition = reason;
+        idleMillis = 0;
+        listener.onStateChange();
+    }
+}

@@ -1,0 +1,50 @@
+package io.fenceq.store.raft.client;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A read or write that awaits its results, of type {@code R}. */
+final class PendingRequest<R> {
+    /** The decoder of one kind of request, and its result for an operation that timed out. */
+    record Kind<R>(byte type, Function<ByteBuf, List<R>> decoder, R timeoutResult) {}
+
+    final int group;
+    final long startNanos = System.nanoTime();
+
+    /** Kept for retransmission, and released when the request ends. */
+    final ByteBuf frame;
+
+    /** The node from which a reply is expected, or null if the request must be sent. */
+    @Nullable
+    NodeConnection destination;
+
+    private final Kind<R> kind;
+    private final int operationCount;
+    private final Consumer<List<R>> callback;
+
+    PendingRequest(Kind<R> kind, int group, int operationCount, ByteBuf frame, Consumer<List<R>> callback) {
+        this.kind = kind;
+        this.group = group;
+        this.operationCount = operationCount;
+        this.frame = frame;
+        this.callback = callback;
+    }
+
+    /** Runs {@code beforeCallback} and the callback, unless {@code body} is malformed and this method throws. */
+    void complete(ByteBuf body, Runnable beforeCallback) {
+        List<R> results = kind.decoder().apply(body);
+        if (results.size() != operationCount) {
+            throw new IllegalArgumentException(results.size() + " results for " + operationCount + " operations");
+        }
+        beforeCallback.run();
+        callback.accept(results);
+    }
+
+    void completeWithTimeout() {
+        callback.accept(Collections.nCopies(operationCount, kind.timeoutResult()));
+    }
+}

@@ -1,0 +1,68 @@
+package io.fenceq.store.raft.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.transport.Connection;
+import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Frames;
+import io.fenceq.transport.Handshake;
+import io.fenceq.transport.Purpose;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/** One request without a body, on a connection of its own, to a node of any cluster. */
+final class SingleCall<T> implements ConnectionListener {
+    private static final long REQUEST_ID = 1;
+    private static final long TIMEOUT_MILLIS = 5_000;
+
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final String address;
+    private final Function<ByteBuf, T> decoder;
+
+    private SingleCall(String address, Function<ByteBuf, T> decoder) {
+        this.address = address;
+        this.decoder = decoder;
+    }
+
+    /** The result completes on {@code eventLoop}; a failure is an {@link IOException} with a one-line message. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
+    static <T> CompletableFuture<T> sendRequest(
+            EventLoop eventLoop, String address, String clientName, byte type, Function<ByteBuf, T> decoder) {
+        SingleCall<T> call = new SingleCall<>(address, decoder);
+        Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, Handshake.UNKNOWN_CLUSTER_ID, clientName);
+        Connection connection = Connection.connect(eventLoop, address, handshake, call);
+        connection.send(Messages.startFrame(type, REQUEST_ID));
+        Future<?> timeout = eventLoop.schedule(
+                () -> call.fail("no reply within " + TIMEOUT_MILLIS + " ms"), TIMEOUT_MILLIS, MILLISECONDS);
+        call.result.whenComplete((value, failure) -> {
+            timeout.cancel(false);
+            connection.close();
+        });
+        return call.result;
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteBuf frame) {
+        byte type = frame.readByte();
+        if (frame.readLong() != REQUEST_ID) return;
+        if (type == Messages.RESULT) {
+            result.complete(decoder.apply(frame));
+        } else {
+            fail(Frames.readString(frame));
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, String reason) {
+        fail(reason);
+    }
+
+    private void fail(String reason) {
+        if (!result.isDone()) result.completeExceptionally(new IOException("store node " + address + ": " + reason));
+    }
+}

@@ -1,0 +1,27 @@
+package io.fenceq.store.raft.rpc;
+
+import io.fenceq.store.Member;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * A member's liveness report.
+ *
+ * @param viewVersion the version of the sender's view, or 0
+ * @param viewDigest the digest of that view's members; see {@link Members#computeDigest}
+ * @param isViewOutdated whether the sender missed an update, and cannot apply further deltas
+ */
+public record Heartbeat(Member member, long viewVersion, long viewDigest, boolean isViewOutdated) {
+    /** A member is removed after this long without a heartbeat. */
+    public static final long SILENCE_TIMEOUT_MILLIS = 1_200;
+
+    public ByteBuf encode(ByteBuf output) {
+        return Members.writeMember(output, member)
+                .writeLong(viewVersion)
+                .writeLong(viewDigest)
+                .writeBoolean(isViewOutdated);
+    }
+
+    public static Heartbeat decode(ByteBuf input) {
+        return new Heartbeat(Members.readMember(input), input.readLong(), input.readLong(), input.readBoolean());
+    }
+}

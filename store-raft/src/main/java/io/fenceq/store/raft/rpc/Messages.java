@@ -1,0 +1,75 @@
+package io.fenceq.store.raft.rpc;
+
+import io.fenceq.transport.Frames;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The frames between a store client and a store node: a type (1 byte), a request ID (8 bytes) and a body. The
+ * transport's wire version covers them. Replies arrive in any order.
+ */
+public final class Messages {
+    /** Request: a group index (4 bytes) and a WriteCodec request. */
+    public static final byte WRITE = 1;
+
+    /** Request: a group index (4 bytes) and a ReadCodec request. */
+    public static final byte READ = 2;
+
+    /** Request: a {@link Heartbeat}. The reply holds the current view version; only a leader sends one. */
+    public static final byte HEARTBEAT = 3;
+
+    /** Request, answered by a {@link #NODE_STATE} push. */
+    public static final byte PING = 4;
+
+    /** Request for the {@link ClusterDescription}. */
+    public static final byte DESCRIBE_CLUSTER = 5;
+
+    /** Request for the {@link NodeStatus}. */
+    public static final byte GET_STATUS = 6;
+
+    /** Request to create the cluster. The empty reply means that it exists. */
+    public static final byte INITIALIZE_CLUSTER = 7;
+
+    /** Reply with the result. */
+    public static final byte RESULT = 64;
+
+    /** Reply with a reason (a string): send the request again, later or to the leader. A write may have been applied. */
+    public static final byte RETRY = 65;
+
+    /** Reply with a reason (a string): the request is invalid and had no effect. */
+    public static final byte REJECTED = 66;
+
+    /** Push: a {@link NodeState}, after the handshake and after each change. */
+    public static final byte NODE_STATE = 67;
+
+    /** Push: a {@link ViewUpdate}. */
+    public static final byte VIEW_UPDATE = 68;
+
+    /** The request ID of frames that no reply is matched with. */
+    public static final long NO_REQUEST_ID = 0;
+
+    /** The leader of this group holds the membership. */
+    public static final int MEMBERSHIP_GROUP = 0;
+
+    private static final int HEADER_BYTES = 1 + Long.BYTES;
+    private static final int SMALL_BODY_BYTES = 128;
+
+    private Messages() {}
+
+    public static ByteBuf startFrame(byte type, long requestId) {
+        return startFrame(type, requestId, SMALL_BODY_BYTES);
+    }
+
+    public static ByteBuf startFrame(byte type, long requestId, int expectedBodyBytes) {
+        return Frames.allocateFrame(HEADER_BYTES + expectedBodyBytes)
+                .writeByte(type)
+                .writeLong(requestId);
+    }
+
+    public static ByteBuf encodeRetry(long requestId, String reason) {
+        return Frames.writeString(startFrame(RETRY, requestId), reason);
+    }
+
+    public static ByteBuf encodeRejection(long requestId, String reason) {
+        return Frames.writeString(startFrame(REJECTED, requestId), reason);
+    }
+}

@@ -1,0 +1,42 @@
+package io.fenceq.store.raft.rpc;
+
+import com.google.common.base.Strings;
+import io.fenceq.transport.Frames;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One store node's status, for tools.
+ *
+ * @param clusterId 0 until the node has joined an initialized cluster
+ */
+public record NodeStatus(String nodeName, long clusterId, boolean isSpaceLow, List<GroupStatus> groups) {
+    /** {@code canServeReads} is false while the replica recovers from an empty or old disk. */
+    public record GroupStatus(
+            boolean isLeader, long term, @Nullable String leaderName, long appliedIndex, boolean canServeReads) {}
+
+    public ByteBuf encode(ByteBuf output) {
+        Frames.writeString(output, nodeName).writeLong(clusterId).writeBoolean(isSpaceLow);
+        return Lists.writeList(output, groups, group -> {
+            output.writeBoolean(group.isLeader()).writeLong(group.term());
+            Frames.writeString(output, Strings.nullToEmpty(group.leaderName()));
+            output.writeLong(group.appliedIndex()).writeBoolean(group.canServeReads());
+        });
+    }
+
+    public static NodeStatus decode(ByteBuf input) {
+        return new NodeStatus(
+                Frames.readString(input),
+                input.readLong(),
+                input.readBoolean(),
+                Lists.readList(
+                        input,
+                        () -> new GroupStatus(
+                                input.readBoolean(),
+                                input.readLong(),
+                                Strings.emptyToNull(Frames.readString(input)),
+                                input.readLong(),
+                                input.readBoolean())));
+    }
+}

@@ -1,0 +1,42 @@
+package io.fenceq.store.raft.server;
+
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.consensus.ReplicatedLog;
+import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one store group. */
+public record GroupReplica(
+        ReplicatedLog<List<WriteResult>> log,
+        StateReader state,
+        LongSupplier appliedIndex,
+        IntPredicate isShardOfGroup) {
+    /** Reads the local state, from any thread. */
+    public interface StateReader {
+        /**
+         * Returns null if the operation's minSequence is not applied.
+         *
+         * @throws IllegalStateException if the state has failed or is closed
+         */
+        @Nullable
+        ReadResult read(ReadOperation operation);
+    }
+
+    /** Returns the term in which this replica leads the group, or {@link NodeState#NOT_LEADER}. */
+    long getLeaderTerm() {
+        // The term changes on another thread; equal values on both sides of isLeader() belong to that leadership.
+        long term = log.getTerm();
+        return log.isLeader() && log.getTerm() == term ? term : NodeState.NOT_LEADER;
+    }
+
+    GroupStatus getStatus() {
+        return new GroupStatus(
+                log.isLeader(), log.getTerm(), log.getLeaderName(), appliedIndex.getAsLong(), log.canServeReads());
+    }
+}

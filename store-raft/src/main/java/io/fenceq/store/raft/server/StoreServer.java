@@ -1,0 +1,239 @@
+package io.fenceq.store.raft.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.Heartbeat;
+import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.store.raft.rpc.ViewUpdate;
+import io.fenceq.transport.Connection;
+import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportServer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a store node's client connections, all on one event loop. */
+public final class StoreServer implements TransportServer.Acceptor, AutoCloseable {
+    private static final long SPACE_CHECK_INTERVAL_MILLIS = 1_000;
+    private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
+
+    /** The rest of the node. */
+    public interface Host {
+        String getNodeName();
+
+        /** Returns {@link Handshake#UNKNOWN_CLUSTER_ID} until the node has joined an initialized cluster. */
+        long getClusterId();
+
+        ClusterDescription describeCluster();
+
+        /** Starts to create the cluster, unless it exists. */
+        void initializeCluster();
+
+        boolean isSpaceLow();
+    }
+
+    private final EventLoop eventLoop;
+    private final Host host;
+    private final List<GroupReplica> groups;
+    private final WriteHandler writeHandler;
+    private final ReadHandler readHandler = new ReadHandler();
+    private final MembershipService membership = new MembershipService();
+    private final Set<Connection> connections = new HashSet<>();
+    private final List<ScheduledFuture<?>> timers;
+    private NodeState state;
+    private boolean isSpaceLow;
+    private boolean isPublishScheduled;
+
+    public StoreServer(EventLoop eventLoop, Host host, List<GroupReplica> groups, WriteTimeouts writeTimeouts) {
+        this.eventLoop = eventLoop;
+        this.host = host;
+        this.groups = groups;
+        writeHandler = new WriteHandler(eventLoop, writeTimeouts);
+        state = readState();
+        groups.forEach(group -> group.log().addLeadershipListener(this::scheduleRefresh));
+        timers = List.of(
+                eventLoop.scheduleWithFixedDelay(this::tickMembership, 0, MembershipService.TICK_MILLIS, MILLISECONDS),
+                eventLoop.scheduleWithFixedDelay(this::checkSpace, 0, SPACE_CHECK_INTERVAL_MILLIS, MILLISECONDS));
+    }
+
+    @Override
+    public TransportServer.Assignment acceptConnection(Handshake peer) {
+        return new TransportServer.Assignment(eventLoop, new ClientListener());
+    }
+
+    /** Waits for running reads. Call it after the connections are closed. */
+    @Override
+    public void close() {
+        timers.forEach(timer -> timer.cancel(false));
+        readHandler.close();
+    }
+
+    private void scheduleRefresh() {
+        try {
+            eventLoop.execute(this::refreshState);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Ignoring a leadership change during shutdown", e);
+        }
+    }
+
+    private NodeState readState() {
+        return new NodeState(groups.stream().map(GroupReplica::getLeaderTerm).toList(), isSpaceLow);
+    }
+
+    /** Clients learn of an election from this push, so they never poll and need no reply from the old leader. */
+    private void refreshState() {
+        NodeState current = readState();
+        membership.setLeaderTerm(current.leaderTermByGroup().get(Messages.MEMBERSHIP_GROUP), getNowMillis());
+        if (current.equals(state)) return;
+        state = current;
+        connections.forEach(this::sendState);
+    }
+
+    private void sendState(Connection connection) {
+        connection.send(state.encode(Messages.startFrame(Messages.NODE_STATE, Messages.NO_REQUEST_ID)));
+    }
+
+    private void checkSpace() {
+        if (host.isSpaceLow() == isSpaceLow) return;
+        isSpaceLow = !isSpaceLow;
+        if (isSpaceLow) {
+            LOG.warn("The disk of the data directory is nearly full");
+        } else {
+            LOG.info("The disk of the data directory has free space again");
+        }
+        refreshState();
+    }
+
+    private void tickMembership() {
+        refreshState();
+        membership.expireMembers(getNowMillis());
+        membership.publishChanges(getNowMillis());
+    }
+
+    private void schedulePublish() {
+        if (isPublishScheduled) return;
+        isPublishScheduled = true;
+        EventLoops.runAfterIteration(eventLoop, () -> {
+            isPublishScheduled = false;
+            refreshState();
+            membership.publishChanges(getNowMillis());
+        });
+    }
+
+    private static long getNowMillis() {
+        return NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private record RemoteSubscriber(Connection connection) implements MembershipService.Subscriber {
+        @Override
+        public void sendViewUpdate(ViewUpdate update) {
+            connection.send(update.encode(Messages.startFrame(Messages.VIEW_UPDATE, Messages.NO_REQUEST_ID)));
+        }
+
+        @Override
+        public void confirmHeartbeat(long requestId, long viewVersion) {
+            connection.send(Messages.startFrame(Messages.RESULT, requestId).writeLong(viewVersion));
+        }
+    }
+
+    private final class ClientListener implements ConnectionListener {
+        @Override
+        public void onOpen(Connection connection) {
+            connections.add(connection);
+            sendState(connection);
+        }
+
+        @Override
+        public void onFrame(Connection connection, ByteBuf frame) {
+            byte type = frame.readByte();
+            long requestId = frame.readLong();
+            try {
+                handleRequest(connection, type, requestId, frame);
+            } catch (IllegalArgumentException e) {
+                connection.send(Messages.encodeRejection(requestId, String.valueOf(e.getMessage())));
+            } catch (IndexOutOfBoundsException e) {
+                connection.send(Messages.encodeRejection(requestId, "truncated request of type " + type));
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection, String reason) {
+            connections.remove(connection);
+            membership.handleDisconnect(new RemoteSubscriber(connection), getNowMillis());
+            schedulePublish();
+        }
+
+        private void handleRequest(Connection connection, byte type, long requestId, ByteBuf body) {
+            switch (type) {
+                case Messages.WRITE ->
+                    writeHandler.handleWrite(connection, requestId, readGroup(connection, body), body);
+                case Messages.READ -> readHandler.handleRead(connection, requestId, readGroup(connection, body), body);
+                case Messages.HEARTBEAT -> {
+                    requireClusterId(connection);
+                    membership.handleHeartbeat(
+                            new RemoteSubscriber(connection), requestId, Heartbeat.decode(body), getNowMillis());
+                    schedulePublish();
+                }
+                case Messages.PING -> sendState(connection);
+                case Messages.GET_STATUS ->
+                    connection.send(getStatus().encode(Messages.startFrame(Messages.RESULT, requestId)));
+                case Messages.DESCRIBE_CLUSTER ->
+                    connection.send(
+                            isInitialized()
+                                    ? host.describeCluster().encode(Messages.startFrame(Messages.RESULT, requestId))
+                                    : Messages.encodeRetry(requestId, "the store is not initialized"));
+                case Messages.INITIALIZE_CLUSTER -> {
+                    if (!isInitialized()) host.initializeCluster();
+                    connection.send(
+                            isInitialized()
+                                    ? Messages.startFrame(Messages.RESULT, requestId)
+                                    : Messages.encodeRetry(
+                                            requestId, "initialization needs every store node running and empty"));
+                }
+                default -> throw new IllegalArgumentException("unknown request type " + type);
+            }
+        }
+
+        private GroupReplica readGroup(Connection connection, ByteBuf body) {
+            requireClusterId(connection);
+            int group = body.readInt();
+            if (group < 0 || group >= groups.size()) {
+                throw new IllegalArgumentException("group must be 0 to " + (groups.size() - 1) + ": " + group);
+            }
+            return groups.get(group);
+        }
+
+        /** The handshake admits peers without a cluster ID, and any peer while this node has none. */
+        private void requireClusterId(Connection connection) {
+            long peerClusterId = connection.getPeer().clusterId();
+            if (!isInitialized() || peerClusterId != host.getClusterId()) {
+                throw new IllegalArgumentException(
+                        "the request is for clusterId " + peerClusterId + ", not " + host.getClusterId());
+            }
+        }
+
+        private boolean isInitialized() {
+            return host.getClusterId() != Handshake.UNKNOWN_CLUSTER_ID;
+        }
+
+        private NodeStatus getStatus() {
+            return new NodeStatus(
+                    host.getNodeName(),
+                    host.getClusterId(),
+                    isSpaceLow,
+                    groups.stream().map(GroupReplica::getStatus).toList());
+        }
+    }
+}

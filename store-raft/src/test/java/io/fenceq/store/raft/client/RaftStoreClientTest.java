@@ -1,0 +1,262 @@
+package io.fenceq.store.raft.client;
+
+import static io.fenceq.store.testing.BlockingStore.retryUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.server.WriteTimeouts;
+import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.InMemoryState;
+import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.Handshake;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client against real servers with scripted leadership. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RaftStoreClientTest {
+    private static final long OWNER = 5;
+    private static final List<WriteResult> UNKNOWN = List.of(WriteResult.UNKNOWN);
+
+    private final InMemoryState state = new InMemoryState();
+    private final List<String> addresses = new CopyOnWriteArrayList<>();
+    private final List<ScriptedNode> nodes = new ArrayList<>();
+    private final EventLoop eventLoop = EventLoops.createEventLoop("client");
+
+    @AfterEach
+    void stopNodes() {
+        EventLoops.stopEventLoop(eventLoop);
+        nodes.forEach(ScriptedNode::close);
+    }
+
+    @Test
+    void resendsPendingWritesInOrderToTheSuccessorOfAPausedLeader() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        store.write(createAcquisition(0));
+        nodes.get(0).pause();
+        List<CompletableFuture<List<WriteResult>>> results = IntStream.rangeClosed(1, 20)
+                .mapToObj(sequence -> startWrite(store, createCommit(sequence, Mutations.EMPTY)))
+                .toList();
+        nodes.get(1).setLeaderTerm(2);
+        for (int index = 0; index < results.size(); index++) {
+            assertEquals(
+                    List.of(new WriteResult.Committed(index + 1)),
+                    results.get(index).get());
+        }
+    }
+
+    @Test
+    void keepsEveryMemberInEveryViewAcrossAFailover() throws Exception {
+        List<BlockingStore> stores = List.of(startCluster(WriteTimeouts.NONE), connect(), connect());
+        List<MembershipView> views = new CopyOnWriteArrayList<>();
+        Runnable sendHeartbeats = () -> {
+            for (int index = 0; index < stores.size(); index++) {
+                Member member = new Member("broker-" + index, 1, "127.0.0.1:1", "127.0.0.1:2", false);
+                stores.get(index).callOnStoreThread(store -> {
+                    store.sendHeartbeat(member, views::add);
+                    return true;
+                });
+            }
+        };
+        MembershipView before = retryUntil(
+                () -> {
+                    sendHeartbeats.run();
+                    return views.isEmpty() ? null : views.get(views.size() - 1);
+                },
+                view -> view != null && view.members().size() == 3);
+        stores.forEach(store -> store.setViewListener(views::add));
+
+        nodes.get(0).close();
+        nodes.get(2).setLeaderTerm(2);
+        retryUntil(
+                () -> {
+                    sendHeartbeats.run();
+                    return views.get(views.size() - 1);
+                },
+                view -> view.version() > before.version());
+        for (MembershipView view : views) {
+            if (view.version() >= before.version()) assertEquals(before.members(), view.members());
+        }
+    }
+
+    @Test
+    void endsEveryRequestWithoutALeaderAndBoundsThePendingOnes() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        nodes.get(0).close();
+        CompletableFuture<List<WriteResult>> oldest = new CompletableFuture<>();
+        CompletableFuture<Boolean> didExcessEndFirst = new CompletableFuture<>();
+        List<WriteOperation> operations = List.of(createAcquisition(0));
+        store.callOnStoreThread(client -> {
+            client.write(0, operations, oldest::complete);
+            for (int count = 1; count < RaftStoreClient.MAX_PENDING_REQUESTS; count++) {
+                client.write(0, operations, results -> {});
+            }
+            client.write(0, operations, results -> didExcessEndFirst.complete(!oldest.isDone()));
+            return true;
+        });
+        assertTrue(didExcessEndFirst.get());
+        assertEquals(UNKNOWN, oldest.get());
+        assertEquals(List.of(ReadResult.UNAVAILABLE), store.readOnce(List.of(createGet())));
+    }
+
+    @Test
+    void sendsNothingToALeaderOfAnotherClusterOrOfNone() throws Exception {
+        startNodes(WriteTimeouts.NONE);
+        nodes.get(1).clusterId = 2;
+        nodes.get(1).setLeaderTerm(8);
+        nodes.get(2).clusterId = Handshake.UNKNOWN_CLUSTER_ID;
+        nodes.get(2).setLeaderTerm(9);
+        assertEquals(UNKNOWN, startWrite(connect(), createAcquisition(0)).get());
+        assertEquals(0, countAcquiredShards());
+    }
+
+    @Test
+    void waitsForInitialization() throws Exception {
+        startNodes(WriteTimeouts.NONE);
+        nodes.get(0).clusterId = Handshake.UNKNOWN_CLUSTER_ID;
+        CompletableFuture<Store> connected = RaftStoreClient.connect(eventLoop, addresses.subList(0, 1), "test");
+        Thread.sleep(3 * NodeConnection.RECONNECT_DELAY_MILLIS);
+        assertFalse(connected.isDone());
+        nodes.get(0).clusterId = 1;
+        assertEquals(1, connected.get().getLayout().clusterId());
+    }
+
+    @Test
+    void rejectsInvalidWritesWithoutHarmingOtherRequests() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        store.write(createAcquisition(0));
+        var malformed = startWrite(store, createCommit(1, new Mutations(new byte[] {9, 9})));
+        var unknownShard = startWrite(store, createAcquisition(ScriptedNode.SHARD_COUNT));
+        var valid = startWrite(store, createCommit(1, Mutations.EMPTY));
+        assertEquals(UNKNOWN, malformed.get());
+        assertEquals(UNKNOWN, unknownShard.get());
+        assertEquals(List.of(new WriteResult.Committed(1)), valid.get());
+    }
+
+    @Test
+    void reportsLowSpaceOfTheLeader() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        for (boolean isSpaceLow : List.of(true, false)) {
+            nodes.get(0).isSpaceLow = isSpaceLow;
+            retryUntil(() -> store.callOnStoreThread(client -> client.isSpaceLow(0)), low -> low == isSpaceLow);
+        }
+    }
+
+    @Test
+    void servesWritesWhileASlowReadIsBlocked() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        CompletableFuture<Void> blocked = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        ScriptedNode leader = nodes.get(0);
+        leader.beforeRead = () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+            leader.beforeRead = () -> {
+                blocked.complete(null);
+                released.join();
+            };
+        };
+        store.callOnStoreThread(client -> {
+            client.read(0, List.of(createGet(), createGet()), results -> {});
+            return true;
+        });
+        try {
+            blocked.get();
+            assertInstanceOf(WriteResult.Acquired.class, store.write(createAcquisition(0)));
+        } finally {
+            released.complete(null);
+        }
+    }
+
+    @Test
+    void injectsLostRepliesDroppedWritesAndWritesAppliedAfterTheSenderHasClosed() throws Exception {
+        long timeoutMillis = 300;
+        BlockingStore store = startCluster(new WriteTimeouts(1, timeoutMillis));
+        assertInstanceOf(ReadResult.Values.class, store.read(createGet()));
+        List<Long> applyNanos = new CopyOnWriteArrayList<>();
+        nodes.get(0).beforeApply = () -> applyNanos.add(System.nanoTime());
+
+        long startNanos = System.nanoTime();
+        var results = IntStream.range(0, 900)
+                .mapToObj(shard -> startWrite(store, createAcquisition(shard)))
+                .toList();
+        assertEquals(UNKNOWN, results.get(0).get());
+        assertTrue(System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+        for (var result : results) assertEquals(UNKNOWN, result.get());
+        store.close();
+        long closeNanos = System.nanoTime();
+
+        // The expected counts are 300 of each kind; the bounds are 7 standard deviations wide.
+        retryUntil(this::countAcquiredShards, count -> count > 500);
+        Thread.sleep(WriteTimeouts.MAX_LATENESS_MILLIS);
+        assertTrue(countAcquiredShards() < 700);
+        assertTrue(applyNanos.stream().filter(nanos -> nanos - closeNanos < 0).count() > 200);
+        assertTrue(applyNanos.stream().anyMatch(nanos -> nanos - closeNanos > 0));
+    }
+
+    private void startNodes(WriteTimeouts timeouts) throws IOException {
+        for (int index = 0; index < 3; index++) nodes.add(new ScriptedNode(state, addresses, timeouts));
+    }
+
+    private BlockingStore startCluster(WriteTimeouts timeouts) throws Exception {
+        startNodes(timeouts);
+        nodes.get(0).setLeaderTerm(1);
+        return connect();
+    }
+
+    private BlockingStore connect() throws Exception {
+        return new BlockingStore(
+                RaftStoreClient.connect(eventLoop, addresses.subList(0, 1), "test")
+                        .get(),
+                eventLoop);
+    }
+
+    private long countAcquiredShards() {
+        synchronized (state) {
+            return IntStream.range(0, ScriptedNode.SHARD_COUNT)
+                    .filter(shard -> state.getLease(shard).owner() == OWNER)
+                    .count();
+        }
+    }
+
+    private static CompletableFuture<List<WriteResult>> startWrite(BlockingStore store, WriteOperation operation) {
+        CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
+        store.callOnStoreThread(client -> {
+            client.write(0, List.of(operation), results::complete);
+            return true;
+        });
+        return results;
+    }
+
+    private static WriteOperation createAcquisition(int shard) {
+        return new WriteOperation.AcquireLease(shard, OWNER, 0, "broker", 1);
+    }
+
+    private static WriteOperation createCommit(long sequence, Mutations mutations) {
+        return new WriteOperation.Commit(0, OWNER, 1, sequence, 0, mutations);
+    }
+
+    private static ReadOperation createGet() {
+        return new ReadOperation.Get(0, 1, 0, List.of(new byte[] {1}));
+    }
+}

@@ -1,0 +1,158 @@
+package io.fenceq.store.raft.client;
+
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.consensus.ProposalCallback;
+import io.fenceq.store.raft.consensus.ProposalFailure;
+import io.fenceq.store.raft.consensus.ReplicatedLog;
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.server.GroupReplica;
+import io.fenceq.store.raft.server.StoreServer;
+import io.fenceq.store.raft.server.WriteTimeouts;
+import io.fenceq.store.testing.InMemoryState;
+import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportServer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A real store server with one group, whose leadership the test controls. Nodes share their state instead of a log. */
+final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteResult>>, AutoCloseable {
+    static final int SHARD_COUNT = 1024;
+
+    volatile long clusterId = 1;
+    volatile boolean isSpaceLow;
+    volatile Runnable beforeRead = () -> {};
+    volatile Runnable beforeApply = () -> {};
+
+    private final EventLoop eventLoop = EventLoops.createEventLoop("scripted-node");
+    private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+    private final InMemoryState state;
+    private final List<String> clusterAddresses;
+    private final StoreServer server;
+    private final TransportServer transport;
+    private volatile Runnable leadershipListener;
+    private volatile long leaderTerm;
+    private boolean isClosed;
+
+    /** Adds its own address to {@code clusterAddresses}. */
+    ScriptedNode(InMemoryState state, List<String> clusterAddresses, WriteTimeouts timeouts) throws IOException {
+        this.state = state;
+        this.clusterAddresses = clusterAddresses;
+        GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT);
+        server = new StoreServer(eventLoop, this, List.of(group), timeouts);
+        transport = TransportServer.bind(eventLoop, "127.0.0.1:0", this::getClusterId, getNodeName(), server);
+        clusterAddresses.add("127.0.0.1:" + transport.getPort());
+    }
+
+    void setLeaderTerm(long term) {
+        leaderTerm = term;
+        leadershipListener.run();
+    }
+
+    /** Blocks the event loop until {@link #close}, which leaves the sockets open like a stopped process. */
+    void pause() {
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        eventLoop.execute(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        paused.join();
+    }
+
+    @Override
+    public void close() {
+        if (isClosed) return;
+        isClosed = true;
+        leaderTerm = 0;
+        resumed.complete(null);
+        transport.close();
+        server.close();
+        EventLoops.stopEventLoop(eventLoop);
+    }
+
+    private ReadResult read(ReadOperation operation) {
+        beforeRead.run();
+        synchronized (state) {
+            return state.read(operation);
+        }
+    }
+
+    @Override
+    public void proposeCommand(ByteBuffer command, ProposalCallback<List<WriteResult>> callback) {
+        if (!isLeader()) {
+            callback.onFailed(ProposalFailure.NOT_LEADER);
+            return;
+        }
+        beforeApply.run();
+        synchronized (state) {
+            callback.onApplied(WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command)).stream()
+                    .map(state::write)
+                    .toList());
+        }
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leaderTerm > 0;
+    }
+
+    @Override
+    public String getLeaderName() {
+        return null;
+    }
+
+    @Override
+    public long getTerm() {
+        return leaderTerm;
+    }
+
+    @Override
+    public boolean canServeReads() {
+        return true;
+    }
+
+    @Override
+    public void addLeadershipListener(Runnable listener) {
+        leadershipListener = listener;
+    }
+
+    @Override
+    public CompletableFuture<ChecksumReport> compareChecksums() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public String getNodeName() {
+        return "scripted";
+    }
+
+    @Override
+    public long getClusterId() {
+        return clusterId;
+    }
+
+    @Override
+    public ClusterDescription describeCluster() {
+        return new ClusterDescription(
+                new StoreLayout(clusterId, 1, Collections.nCopies(SHARD_COUNT, 0)), clusterAddresses);
+    }
+
+    @Override
+    public void initializeCluster() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isSpaceLow() {
+        return isSpaceLow;
+    }
+}

@@ -1,0 +1,181 @@
+package io.fenceq.store.raft.server;
+
+import static io.fenceq.store.raft.rpc.Heartbeat.SILENCE_TIMEOUT_MILLIS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.Member;
+import io.fenceq.store.raft.rpc.Heartbeat;
+import io.fenceq.store.raft.rpc.Members;
+import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.store.raft.rpc.ViewUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MembershipServiceTest {
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 200;
+
+    private final Broker first = new Broker("first");
+    private final Broker second = new Broker("second");
+    private MembershipService service = new MembershipService();
+    private long nowMillis = -5_000;
+
+    @Test
+    void publishesNothingUntilTheGracePeriodEnds() {
+        service.setLeaderTerm(1, nowMillis);
+        advanceTime(SILENCE_TIMEOUT_MILLIS - MembershipService.TICK_MILLIS, first);
+        assertEquals(List.of(), first.updates);
+        assertEquals(0, first.confirmationCount);
+
+        advanceTime(MembershipService.TICK_MILLIS, first);
+        assertEquals(List.of(first.member), first.getLastUpdate().updatedMembers());
+        assertEquals(1, first.confirmationCount);
+    }
+
+    @Test
+    void newLeaderPublishesAHigherVersionOnceThePreviousMembersHaveReturned() {
+        startWithMembers(first, second);
+        long previousVersion = first.getLastUpdate().version();
+        long digest = Members.computeDigest(first.member) + Members.computeDigest(second.member);
+        first.updates.clear();
+
+        service = new MembershipService();
+        service.setLeaderTerm(2, nowMillis);
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, previousVersion, digest, false), nowMillis);
+        service.publishChanges(nowMillis);
+        assertEquals(List.of(), first.updates);
+
+        service.handleHeartbeat(second, 1, new Heartbeat(second.member, previousVersion, digest, false), nowMillis);
+        service.publishChanges(nowMillis);
+        ViewUpdate update = first.getLastUpdate();
+        assertEquals(new ViewUpdate(update.version(), digest, List.of(), List.of()), update);
+        assertTrue(update.version() > previousVersion);
+    }
+
+    @Test
+    void raisesTheVersionWhenLeadershipResumesInTheSameTerm() {
+        startWithMembers(first);
+        long previousVersion = first.getLastUpdate().version();
+        service.setLeaderTerm(NodeState.NOT_LEADER, nowMillis);
+        startWithMembers(second);
+        assertTrue(second.getLastUpdate().version() > previousVersion);
+    }
+
+    @Test
+    void removesADisconnectedMemberAtOnce() {
+        startWithMembers(first, second);
+        service.handleDisconnect(second, nowMillis);
+        service.publishChanges(nowMillis);
+        assertEquals(List.of("second"), first.getLastUpdate().removedNames());
+    }
+
+    @Test
+    void removesASilentMemberAfterTheTimeout() {
+        startWithMembers(first, second);
+        sendHeartbeat(second);
+        advanceTime(SILENCE_TIMEOUT_MILLIS - MembershipService.TICK_MILLIS, first);
+        assertEquals(List.of(), first.getLastUpdate().removedNames());
+        advanceTime(MembershipService.TICK_MILLIS, first);
+        assertEquals(List.of("second"), first.getLastUpdate().removedNames());
+    }
+
+    @Test
+    void removesNoLiveMemberAfterItsOwnPause() {
+        startWithMembers(first, second);
+        first.updates.clear();
+        nowMillis += 10_000;
+        service.handleDisconnect(second, nowMillis);
+        advanceTime(HEARTBEAT_INTERVAL_MILLIS);
+        advanceTime(3 * SILENCE_TIMEOUT_MILLIS, first, new Broker("second"));
+        assertEquals(List.of(), first.updates);
+    }
+
+    @Test
+    void removesADeadMemberAfterItsOwnPause() {
+        startWithMembers(first, second);
+        nowMillis += 10_000;
+        service.handleDisconnect(second, nowMillis);
+        advanceTime(SILENCE_TIMEOUT_MILLIS, first);
+        assertEquals(List.of("second"), first.getLastUpdate().removedNames());
+    }
+
+    @Test
+    void deposedLeaderConfirmsNoHeartbeat() {
+        startWithMembers(first);
+        first.confirmationCount = 0;
+        service.setLeaderTerm(NodeState.NOT_LEADER, nowMillis);
+        advanceTime(2 * SILENCE_TIMEOUT_MILLIS, first);
+        assertEquals(0, first.confirmationCount);
+    }
+
+    @Test
+    void sendsEachSubscriberOneSingleMemberDeltaPerJoin() {
+        Broker[] brokers = IntStream.range(0, 1_000)
+                .mapToObj(index -> new Broker("broker-" + index))
+                .toArray(Broker[]::new);
+        startWithMembers(brokers);
+        for (Broker broker : brokers) broker.updates.clear();
+
+        sendHeartbeat(first);
+        advanceTime(2 * HEARTBEAT_INTERVAL_MILLIS, brokers);
+        for (Broker broker : brokers) {
+            assertEquals(1, broker.updates.size());
+            assertEquals(List.of(first.member), broker.getLastUpdate().updatedMembers());
+        }
+        assertEquals(1_001, first.getLastUpdate().updatedMembers().size());
+    }
+
+    @Test
+    void sendsTheWholeViewToASubscriberThatMissedADelta() {
+        startWithMembers(first, second);
+        first.updates.clear();
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, true), nowMillis);
+        service.publishChanges(nowMillis);
+        assertEquals(ViewUpdate.EMPTY_DIGEST, first.getLastUpdate().baseDigest());
+        assertEquals(2, first.getLastUpdate().updatedMembers().size());
+    }
+
+    private void startWithMembers(Broker... brokers) {
+        service.setLeaderTerm(1, nowMillis);
+        advanceTime(SILENCE_TIMEOUT_MILLIS, brokers);
+    }
+
+    private void advanceTime(long durationMillis, Broker... liveBrokers) {
+        for (long elapsed = 0; elapsed < durationMillis; elapsed += MembershipService.TICK_MILLIS) {
+            nowMillis += MembershipService.TICK_MILLIS;
+            if (elapsed % HEARTBEAT_INTERVAL_MILLIS == 0) List.of(liveBrokers).forEach(this::sendHeartbeat);
+            service.expireMembers(nowMillis);
+            service.publishChanges(nowMillis);
+        }
+    }
+
+    private void sendHeartbeat(Broker broker) {
+        service.handleHeartbeat(broker, 1, new Heartbeat(broker.member, 0, ViewUpdate.EMPTY_DIGEST, false), nowMillis);
+    }
+
+    private static final class Broker implements MembershipService.Subscriber {
+        final Member member;
+        final List<ViewUpdate> updates = new ArrayList<>();
+        int confirmationCount;
+
+        Broker(String name) {
+            member = new Member(name, 1, "127.0.0.1:1", "127.0.0.1:2", false);
+        }
+
+        ViewUpdate getLastUpdate() {
+            return updates.get(updates.size() - 1);
+        }
+
+        @Override
+        public void sendViewUpdate(ViewUpdate update) {
+            updates.add(update);
+        }
+
+        @Override
+        public void confirmHeartbeat(long requestId, long viewVersion) {
+            confirmationCount++;
+        }
+    }
+}

@@ -38,9 +38,15 @@ public class FenceqException extends RuntimeException {
         return problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
     }
 
-    /** Records the stack of the thread that waited for the call, instead of the event loop's. */
+    /** Records nothing: the event loop's stack says nothing about the call, and an outage fails many calls at once. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+
+    /** Records the stack of the thread that waited for the call. */
     FenceqException attachCallerStack() {
-        fillInStackTrace();
+        super.fillInStackTrace();
         return this;
     }
 }

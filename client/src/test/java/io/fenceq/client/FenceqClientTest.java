@@ -1,0 +1,113 @@
+package io.fenceq.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Tests the SDK's threads and its gRPC binding over real sockets. */
+@Timeout(120)
+class FenceqClientTest {
+    @Test
+    void carriesTaskToBlockingHandlerDespiteOneStoppedBroker() throws Exception {
+        try (var broker = new LoopbackBroker();
+                var client = FenceqClient.connect(createStoppedAddress() + ", " + broker.getAddress())) {
+            var payload = new CompletableFuture<String>();
+            client.enqueueTask(
+                    "payments", TaskRequest.of("capture-81", "12.50 EUR").withOrderingKey("account-7"));
+            client.startWorker(
+                    "payments",
+                    WorkerOptions.getDefaults(),
+                    task -> payload.complete(task.payload().toStringUtf8()));
+
+            assertEquals("12.50 EUR", payload.get());
+            assertEquals("capture-81", broker.outcomes.take().getCompleteTask().getReceipt());
+        }
+    }
+
+    @Test
+    void interruptsBlockingHandlerAtAttemptTimeout() throws Exception {
+        try (var broker = new LoopbackBroker();
+                var client = FenceqClient.connect(broker.getAddress())) {
+            var options = WorkerOptions.getDefaults().withAttemptTimeout(Duration.ofMillis(50));
+            client.startWorker("payments", options, task -> new CountDownLatch(1).await());
+            client.enqueueTask("payments", TaskRequest.of("capture-81", ""));
+
+            assertTrue(broker.outcomes.take().getFailTask().getError().contains("attemptTimeout"));
+        }
+    }
+
+    @Test
+    void closeWaitsForAsynchronousEnqueuesAndRefusesLaterOnes() throws Exception {
+        try (var broker = new LoopbackBroker()) {
+            var client = FenceqClient.connect(broker.getAddress());
+            var results = IntStream.range(0, 40_000)
+                    .mapToObj(index -> client.enqueueTaskAsync(
+                            "q", TaskRequest.of("t" + index, "").withOrderingKey("k" + index % 100)))
+                    .toList();
+            client.close();
+
+            assertTrue(results.stream().allMatch(result -> result.getNow(null) != null));
+            assertThrows(IllegalStateException.class, () -> client.getQueue("q"));
+        }
+    }
+
+    @Test
+    void refusesBlockingCallOnEventLoop() throws Exception {
+        try (var broker = new LoopbackBroker();
+                var client = FenceqClient.connect(broker.getAddress())) {
+            client.startAsyncWorker(
+                    List.of("q"),
+                    WorkerOptions.getDefaults(),
+                    task -> CompletableFuture.completedFuture(client.getQueue("q")));
+            client.enqueueTask("q", TaskRequest.of("task", ""));
+
+            assertTrue(broker.outcomes.take().getFailTask().getError().contains("would deadlock"));
+        }
+    }
+
+    @Test
+    void namesAddressesIfNoBrokerIsReachable() throws Exception {
+        String address = createStoppedAddress();
+        try (var client =
+                FenceqClient.connect(ClientOptions.of(List.of(address)).withCallTimeout(Duration.ofMillis(100)))) {
+            var failure = assertThrows(FenceqException.class, () -> client.getQueue("q"));
+            assertEquals("UNAVAILABLE: no broker was reachable at " + address, failure.getMessage());
+        }
+    }
+
+    @Test
+    void rejectsInvalidArguments() {
+        assertThrows(IllegalArgumentException.class, () -> FenceqClient.connect("http://localhost:7400"));
+        assertThrows(IllegalArgumentException.class, () -> FenceqClient.connect("localhost"));
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> WorkerOptions.getDefaults().withConcurrency(0));
+        assertThrows(IllegalArgumentException.class, () -> TaskRequest.of("key-\ud800", ""));
+    }
+
+    @Test
+    void derivesIdempotencyKeyFromKeysAndNotFromAttempt() {
+        var task = LeasedTask.newBuilder().setQueue("q").setOrderingKey("ab").setTaskKey("c");
+        String key = new Task(task.build()).idempotencyKey();
+
+        assertEquals(key, new Task(task.setAttempt(2).build()).idempotencyKey());
+        assertNotEquals(key, new Task(task.setOrderingKey("a").setTaskKey("bc").build()).idempotencyKey());
+    }
+
+    private static String createStoppedAddress() throws IOException {
+        try (var broker = new LoopbackBroker()) {
+            return broker.getAddress();
+        }
+    }
+}

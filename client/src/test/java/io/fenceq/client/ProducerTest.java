@@ -1,0 +1,331 @@
+package io.fenceq.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.EnqueueTasksResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+
+class ProducerTest {
+    private static final ClientOptions OPTIONS = ClientOptions.of(List.of("a:1", "b:1"));
+
+    private final ScriptedEnvironment environment = new ScriptedEnvironment();
+    private Producer producer = new Producer(environment, OPTIONS);
+
+    @Test
+    void sendsAllPendingCallsInOneFrameWithoutQueueLookups() {
+        for (int index = 0; index < 100; index++) enqueue("queue-" + index, "task", "key-" + index);
+
+        assertEquals(1, getStream().frames.size());
+        assertEquals(
+                100,
+                getStream().takeRequests().stream()
+                        .filter(Request::hasEnqueueTask)
+                        .count());
+    }
+
+    @Test
+    void holdsLaterTasksOfKeyAcrossRetriesAndThenSendsThemAsOneBatch() {
+        enqueue("q", "charge", "k");
+        enqueue("q", "refund", "k");
+        var last = enqueue("q", "fee", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.OUTCOME_UNKNOWN);
+        environment.advance(100);
+        getStream().accept(takeEnqueue("charge"));
+        getStream().accept(takeEnqueue("refund", "fee"));
+
+        assertEquals(2, last.getNow(null).getTaskId());
+    }
+
+    @Test
+    void ordersQueuesOfOneGroupAndNotThoseOfAnother() {
+        enqueue("pay.charges", "charge", "k");
+        Request charge = takeEnqueue("charge");
+        enqueue("pay.refunds", "refund", "k");
+        enqueue("mail.receipts", "receipt", "k");
+        acceptLookups(3);
+        takeEnqueue("receipt");
+        getStream().accept(charge);
+        takeEnqueue("refund");
+    }
+
+    @Test
+    void serializesQueuesWhoseGroupLookupFails() {
+        enqueue("pay.charges", "charge", "k");
+        Request charge = takeEnqueue("charge");
+        enqueue("mail.receipts", "receipt", "k");
+        getStream().takeRequests().forEach(lookup -> getStream().refuse(lookup, ErrorCode.PERMISSION_DENIED));
+        assertEquals(List.of(), getStream().takeRequests());
+        getStream().accept(charge);
+        takeEnqueue("receipt");
+    }
+
+    @Test
+    void suspendsKeyInItsGroupUntilFailedTaskSucceeds() {
+        var charge = enqueue("pay.charges", "charge", "k");
+        var queued = enqueue("pay.charges", "fee", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.INVALID_ARGUMENT);
+        var later = enqueue("pay.refunds", "refund", "k");
+        enqueue("mail.receipts", "receipt", "k");
+        acceptLookups(3);
+        getStream().accept(takeEnqueue("receipt"));
+
+        assertEquals(ErrorCode.INVALID_ARGUMENT, getFailure(charge).getCode());
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(queued));
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(later));
+        assertFalse(getFailure(later).isOutcomeUnknown());
+
+        enqueue("pay.charges", "charge", "k");
+        enqueue("pay.refunds", "refund", "k");
+        getStream().accept(takeEnqueue("charge"));
+        takeEnqueue("refund");
+    }
+
+    @Test
+    void resumeRejectsEarlierCallsAndAcceptsLaterOnes() {
+        enqueue("q", "charge", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.TASK_KEY_CONFLICT);
+        var beforeResume = enqueue("q", "refund", "k");
+        producer.resumeOrderingKey("q", "k");
+        enqueue("q", "fee", "k");
+
+        takeEnqueue("fee");
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(beforeResume));
+    }
+
+    @Test
+    void requiresEveryTaskWithUnknownOutcomeToBeResolved() {
+        enqueue("q", "first", "k");
+        enqueue("q", "charge", "k");
+        var refund = enqueue("q", "refund", "k");
+        getStream().accept(takeEnqueue("first"));
+        takeEnqueue("charge", "refund");
+        environment.advance(31_000);
+        getStream().takeRequests();
+        assertTrue(getFailure(refund).isOutcomeUnknown());
+
+        assertTrue(getFailure(enqueue("q", "refund", "k")).isOutcomeUnknown());
+        enqueue("q", "charge", "k");
+        getStream().accept(takeEnqueue("charge"));
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "fee", "k")));
+        enqueue("q", "refund", "k");
+        getStream().accept(takeEnqueue("refund"));
+        enqueue("q", "fee", "k");
+        takeEnqueue("fee");
+    }
+
+    @Test
+    void givesEachTaskOfRefusedBatchItsOwnResult() {
+        enqueue("q", "first", "k");
+        var valid = enqueue("q", "valid", "k");
+        var conflicting = enqueue("q", "conflicting", "k");
+        getStream().accept(takeEnqueue("first"));
+        var refusal = EnqueueResult.newBuilder().setProblem(Problems.create(ErrorCode.TASK_KEY_CONFLICT, "scripted"));
+        getStream()
+                .respond(
+                        takeEnqueue("valid", "conflicting"),
+                        Response.newBuilder()
+                                .setEnqueueTasks(EnqueueTasksResponse.newBuilder()
+                                        .addResults(refusal)
+                                        .addResults(refusal)));
+        getStream().accept(takeEnqueue("valid"));
+        getStream().refuse(takeEnqueue("conflicting"), ErrorCode.TASK_KEY_CONFLICT);
+
+        assertNotNull(valid.getNow(null));
+        assertEquals(ErrorCode.TASK_KEY_CONFLICT, getFailure(conflicting).getCode());
+    }
+
+    @Test
+    void reportsUnknownOutcomeIfAnEarlierTryHadOneExceptForReads() {
+        var write = enqueue("q", "charge", "k");
+        var read = new CompletableFuture<Response>();
+        producer.call(
+                Request.newBuilder()
+                        .setGetQueue(GetQueueRequest.getDefaultInstance())
+                        .build(),
+                read);
+        getStream().disconnect();
+        getStream().takeRequests().forEach(request -> getStream().refuse(request, ErrorCode.QUEUE_NOT_FOUND));
+
+        assertEquals(ErrorCode.OUTCOME_UNKNOWN, getFailure(write).getCode());
+        assertEquals(ErrorCode.QUEUE_NOT_FOUND, getFailure(read).getCode());
+    }
+
+    @Test
+    void doesNotTakeResponseWithoutResultForSuccess() {
+        var charge = enqueue("q", "charge", "k");
+        getStream().respond(takeEnqueue("charge"), Response.newBuilder());
+        environment.advance(100);
+
+        takeEnqueue("charge");
+        assertFalse(charge.isDone());
+    }
+
+    @Test
+    void reportsNotAppliedIfNoBrokerWasReachable() {
+        environment.isRefusingConnections = true;
+        var charge = enqueue("q", "charge", "k");
+        environment.advance(31_000);
+
+        assertEquals(ErrorCode.UNAVAILABLE, getFailure(charge).getCode());
+        assertTrue(environment.streams.size() < 150, "reconnections back off");
+    }
+
+    @Test
+    void suspendsKeyWhoseTaskExceededTheBuffer() {
+        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
+        enqueue("q", "other", "other-key");
+        assertEquals(
+                ErrorCode.OVERLOADED, getFailure(enqueue("q", "charge", "k")).getCode());
+        getStream().accept(takeEnqueue("other"));
+
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "refund", "k")));
+        enqueue("q", "charge", "k");
+        takeEnqueue("charge");
+    }
+
+    @Test
+    void suspendsAllKeysRatherThanForgetOne() {
+        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
+        enqueue("q", "other", "other-key");
+        for (int index = 0; index <= KeySequencer.MAX_MARKERS; index++) enqueue("q", "charge", "key-" + index);
+        getStream().accept(takeEnqueue("other"));
+
+        assertInstanceOf(
+                OrderingKeySuspendedException.class,
+                getFailure(enqueue("q", "refund", "key-" + KeySequencer.MAX_MARKERS)));
+        producer.resumeAllOrderingKeys();
+        enqueue("q", "refund", "key-0");
+        takeEnqueue("refund");
+    }
+
+    @Test
+    void refusesOversizedRequestWithoutHarmingOthers() {
+        var oversized = new CompletableFuture<EnqueueTaskResponse>();
+        producer.enqueueTask(TaskRequest.of("large", new byte[5 << 20]).toProto("q"), oversized);
+        enqueue("q", "small", "k");
+
+        takeEnqueue("small");
+        assertEquals(ErrorCode.PAYLOAD_TOO_LARGE, getFailure(oversized).getCode());
+    }
+
+    @Test
+    void delaysRetriesBeyondTheBudget() {
+        for (int index = 0; index < 3_000; index++) enqueue("q", "task", "key-" + index);
+        getStream().takeRequests().forEach(request -> getStream().refuse(request, ErrorCode.OVERLOADED));
+        environment.advance(900);
+        assertEquals(1_000, getStream().takeRequests().size());
+        environment.advance(1_200);
+        assertEquals(2_000, getStream().takeRequests().size());
+    }
+
+    @Test
+    void awaitsResponsesOnOldStreamAfterGoAway() {
+        var charge = enqueue("q", "charge", "k");
+        ScriptedStream oldStream = getStream();
+        Request request = takeEnqueue("charge");
+        oldStream.deliver(ServerFrame.newBuilder().setGoAway(true));
+        enqueue("q", "other", "other-key");
+
+        takeEnqueue("other");
+        assertNotEquals(oldStream.address, getStream().address);
+        oldStream.accept(request);
+        assertNotNull(charge.getNow(null));
+        assertTrue(oldStream.isClosed);
+    }
+
+    @Test
+    void failsOverAfterSilenceButNotAfterItsOwnPause() {
+        enqueue("q", "charge", "k");
+        takeEnqueue("charge");
+        ScriptedStream first = getStream();
+        environment.pause(10_000);
+        environment.advance(1_000);
+        assertFalse(first.isClosed);
+
+        first.isSilent = true;
+        environment.advance(1_800);
+        assertTrue(first.isClosed);
+        takeEnqueue("charge");
+    }
+
+    @Test
+    void leavesBrokerThatServesNoRequest() {
+        enqueue("q", "charge", "k");
+        ScriptedStream first = getStream();
+        while (!first.isClosed && environment.getTimeMillis() < 6_000) {
+            first.takeRequests().forEach(request -> first.refuse(request, ErrorCode.UNAVAILABLE));
+            environment.advance(100);
+        }
+        assertTrue(first.isClosed);
+    }
+
+    @Test
+    void shutdownWaitsForPendingCalls() {
+        enqueue("q", "charge", "k");
+        producer.shutdown();
+        assertFalse(producer.whenTerminated().isDone());
+        getStream().accept(takeEnqueue("charge"));
+
+        assertTrue(producer.whenTerminated().isDone());
+        assertTrue(getStream().isClosed);
+    }
+
+    private ScriptedStream getStream() {
+        return environment.getStream();
+    }
+
+    @CanIgnoreReturnValue
+    private CompletableFuture<EnqueueTaskResponse> enqueue(String queue, String taskKey, String orderingKey) {
+        var result = new CompletableFuture<EnqueueTaskResponse>();
+        producer.enqueueTask(
+                TaskRequest.of(taskKey, "").withOrderingKey(orderingKey).toProto(queue), result);
+        return result;
+    }
+
+    /** Checks that exactly one request was sent, with {@code expectedTaskKeys}. */
+    private Request takeEnqueue(String... expectedTaskKeys) {
+        Request request = getStream().takeRequest();
+        List<EnqueueTaskRequest> tasks = request.hasEnqueueTask()
+                ? List.of(request.getEnqueueTask())
+                : request.getEnqueueTasks().getTasksList();
+        assertEquals(
+                List.of(expectedTaskKeys),
+                tasks.stream().map(EnqueueTaskRequest::getTaskKey).toList());
+        return request;
+    }
+
+    private void acceptLookups(int expectedCount) {
+        List<Request> lookups = getStream().takeRequests();
+        assertEquals(
+                Collections.nCopies(expectedCount, true),
+                lookups.stream().map(Request::hasGetQueue).toList());
+        lookups.forEach(getStream()::accept);
+    }
+
+    private FenceqException getFailure(CompletableFuture<?> result) {
+        environment.advance(0);
+        return (FenceqException) assertThrows(CompletionException.class, () -> result.getNow(null))
+                .getCause();
+    }
+}

@@ -1,0 +1,53 @@
+package io.fenceq.verification.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** One ordering key, while it has unfinished tasks. Guarded by the lock of its tasks. */
+final class KeyHistory {
+    /** The unfinished tasks whose IDs are known, in ID order, which is commit order. */
+    @Nullable
+    TaskHistory firstTask;
+
+    @Nullable
+    TaskHistory lastTask;
+
+    /** Includes the tasks whose IDs are unknown. */
+    int unfinishedTaskCount;
+
+    int partition = -1;
+    long highestDeliveredTaskId;
+
+    /** Ignores tasks whose enqueue failed, because those may commit at any time. */
+    long highestDeliveredIndex = -1;
+
+    /** When the latest request that could release the key was first sent. */
+    long releaseSentNanos = Long.MIN_VALUE;
+
+    void insertTask(TaskHistory task) {
+        TaskHistory previous = lastTask;
+        while (previous != null && previous.taskId > task.taskId) {
+            previous = previous.previousTask;
+        }
+        linkTasks(task, previous == null ? firstTask : previous.nextTask);
+        linkTasks(previous, task);
+    }
+
+    void removeTask(TaskHistory task) {
+        linkTasks(task.previousTask, task.nextTask);
+        task.previousTask = null;
+        task.nextTask = null;
+    }
+
+    private void linkTasks(@Nullable TaskHistory previous, @Nullable TaskHistory next) {
+        if (previous == null) {
+            firstTask = next;
+        } else {
+            previous.nextTask = next;
+        }
+        if (next == null) {
+            lastTask = previous;
+        } else {
+            next.previousTask = previous;
+        }
+    }
+}

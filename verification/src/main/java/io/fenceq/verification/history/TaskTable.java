@@ -1,0 +1,194 @@
+package io.fenceq.verification.history;
+
+import static io.fenceq.verification.history.ViolationType.CORRUPTED_TASK;
+import static io.fenceq.verification.history.ViolationType.DUPLICATED_TASK;
+import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
+import static io.fenceq.verification.history.ViolationType.SKIPPED_TASK;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished tasks and their keys, with the rules that relate tasks to each other and to watermarks. The tasks of
+ * one key share one lock, which callers hold unless a method says otherwise.
+ */
+final class TaskTable {
+    private static final int STRIPE_COUNT = 1024;
+
+    private static final class Stripe {
+        final Map<Integer, KeyHistory> keysByIndex = new HashMap<>();
+    }
+
+    private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
+    private final Map<Long, TaskHistory> unfinishedTasksByIndex = new ConcurrentHashMap<>(1 << 16);
+    private final PartitionHistory[][] partitionsByQueue;
+    private final FinishedTasks finishedTasks;
+    private final ViolationLog violations;
+    private final DispatchListener listener;
+
+    TaskTable(
+            int queueCount,
+            int partitionCount,
+            FinishedTasks finishedTasks,
+            ViolationLog violations,
+            DispatchListener listener) {
+        this.finishedTasks = finishedTasks;
+        this.violations = violations;
+        this.listener = listener;
+        Arrays.setAll(stripes, index -> new Stripe());
+        partitionsByQueue = new PartitionHistory[queueCount][partitionCount];
+        for (PartitionHistory[] partitions : partitionsByQueue) {
+            Arrays.setAll(partitions, index -> new PartitionHistory());
+        }
+    }
+
+    /** Needs no lock. */
+    PartitionHistory[] getPartitions(int queueIndex) {
+        return partitionsByQueue[queueIndex];
+    }
+
+    /** Needs no lock. */
+    Collection<TaskHistory> getUnfinishedTasks() {
+        return unfinishedTasksByIndex.values();
+    }
+
+    /** Needs no lock. */
+    @Nullable
+    TaskHistory findTask(HandOut handOut) {
+        TaskHistory task = unfinishedTasksByIndex.get(handOut.taskIndex());
+        return task != null ? task : finishedTasks.restoreTask(handOut);
+    }
+
+    /** Takes the lock itself. */
+    TaskHistory addTask(TaskDescription description, long nowNanos) {
+        boolean hasKey = description.keyIndex() != TaskDescription.NO_KEY;
+        Stripe stripe = stripes[(int) ((hasKey ? description.keyIndex() : description.index()) % STRIPE_COUNT)];
+        TaskHistory task;
+        synchronized (stripe) {
+            KeyHistory key = hasKey
+                    ? stripe.keysByIndex.computeIfAbsent(description.keyIndex(), index -> new KeyHistory())
+                    : new KeyHistory();
+            key.unfinishedTaskCount++;
+            task = new TaskHistory(description, stripe, key, nowNanos);
+        }
+        unfinishedTasksByIndex.put(description.index(), task);
+        return task;
+    }
+
+    /** Records the identity that a response or hand-out gives to {@code task}. Returns false if it is a wrong one. */
+    boolean recordTaskId(TaskHistory task, int partitionIndex, long taskId) {
+        PartitionHistory[] partitions = partitionsByQueue[task.description.queueIndex()];
+        if (taskId <= 0 || partitionIndex < 0 || partitionIndex >= partitions.length) {
+            violations.addViolation(CORRUPTED_TASK, "invalid ID " + taskId + " or partition " + partitionIndex, task);
+            return false;
+        }
+        PartitionHistory partition = partitions[partitionIndex];
+        if (task.taskId != 0) {
+            boolean isSame = task.taskId == taskId && (task.isRestored || task.partition == partition);
+            if (!isSame) {
+                violations.addViolation(
+                        DUPLICATED_TASK, "second ID " + taskId + " in partition " + partitionIndex, task);
+            }
+            return isSame;
+        }
+        task.taskId = taskId;
+        task.partition = partition;
+        partition.recordCommittedTaskId(taskId);
+        PartitionHistory.Sample sample = partition.getSample();
+        if (sample.receivedNanos() < task.calledNanos && taskId <= sample.readWatermark()) {
+            violations.addViolation(
+                    SKIPPED_TASK, "readWatermark was " + sample.readWatermark() + " before the enqueue", task);
+        }
+        if (!task.isFinished()) {
+            task.key.insertTask(task);
+            checkCommitOrder(task, partitionIndex);
+        }
+        return true;
+    }
+
+    private void checkCommitOrder(TaskHistory task, int partitionIndex) {
+        KeyHistory key = task.key;
+        if (key.partition >= 0 && key.partition != partitionIndex) {
+            violations.addViolation(
+                    REORDERED_TASK, "its key is in partitions " + key.partition + " and " + partitionIndex, task);
+        }
+        key.partition = partitionIndex;
+        if (task.taskId <= key.highestDeliveredTaskId) {
+            violations.addViolation(
+                    REORDERED_TASK, "ID " + key.highestDeliveredTaskId + " of its key was handed out first", task);
+        } else if (!isInCallOrder(task.previousTask, task)
+                || !isInCallOrder(task, task.nextTask)
+                || (!task.hasEnqueueFailed && task.description.index() < key.highestDeliveredIndex)) {
+            violations.addViolation(REORDERED_TASK, "committed out of call order", task);
+        }
+    }
+
+    private static boolean isInCallOrder(@Nullable TaskHistory first, @Nullable TaskHistory second) {
+        if (first == null || second == null) {
+            return true;
+        }
+        boolean isOrderDefined = !first.hasEnqueueFailed && !second.hasEnqueueFailed;
+        return first.taskId < second.taskId
+                && (!isOrderDefined || first.description.index() < second.description.index());
+    }
+
+    /** A hand-out of the unfinished {@code task} proves that all its predecessors are finished. */
+    void finishPredecessors(TaskHistory task, long nowNanos) {
+        KeyHistory key = task.key;
+        for (var first = key.firstTask; first != null && first != task; first = key.firstTask) {
+            if (first.findFinalAttemptLimit() < 0) {
+                violations.addViolation(
+                        REORDERED_TASK, "ID " + task.taskId + " was handed out before its predecessor ended", first);
+            }
+            finishTask(first, nowNanos);
+        }
+        key.highestDeliveredTaskId = Math.max(key.highestDeliveredTaskId, task.taskId);
+        if (!task.hasEnqueueFailed) {
+            key.highestDeliveredIndex = Math.max(key.highestDeliveredIndex, task.description.index());
+        }
+    }
+
+    /**
+     * An ack watermark at or above the ID of {@code task} proves that it is finished. Called before each event that
+     * could finish the task, which is equivalent to checking all tasks at each sample and needs no index by ID.
+     */
+    void applyAckWatermark(TaskHistory task, long nowNanos, ViolationType typeIfUnfinished) {
+        PartitionHistory partition = task.partition;
+        if (partition == null || task.isFinished()) {
+            return;
+        }
+        long ackWatermark = partition.getSample().ackWatermark();
+        if (task.taskId <= ackWatermark) {
+            if (task.findFinalAttemptLimit() < 0) {
+                violations.addViolation(
+                        typeIfUnfinished, "ackWatermark " + ackWatermark + " passed an unfinished task", task);
+            }
+            finishTask(task, nowNanos);
+        }
+    }
+
+    /** Moves {@code task} to the summary of finished tasks, unless it is finished already. */
+    void finishTask(TaskHistory task, long nowNanos) {
+        if (task.isFinished()) {
+            return;
+        }
+        int finalAttemptLimit = task.findFinalAttemptLimit();
+        // Without a limit, the caller has reported a violation; later attempts are not reported as further ones.
+        task.finalAttemptLimit = finalAttemptLimit < 0 ? Integer.MAX_VALUE : finalAttemptLimit;
+        task.finishedNanos = nowNanos;
+        if (task.taskId != 0) {
+            task.key.removeTask(task);
+            listener.onTaskFinished(nowNanos);
+        }
+        if (--task.key.unfinishedTaskCount == 0) {
+            ((Stripe) task.lock).keysByIndex.remove(task.description.keyIndex());
+        }
+        // In this order, findTask always finds the task in one of the two.
+        finishedTasks.addTask(task);
+        unfinishedTasksByIndex.remove(task.description.index());
+    }
+}

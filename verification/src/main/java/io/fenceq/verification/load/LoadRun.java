@@ -1,0 +1,259 @@
+package io.fenceq.verification.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.errorprone.annotations.FormatMethod;
+import io.fenceq.client.ClientOptions;
+import io.fenceq.client.ClientResources;
+import io.fenceq.client.FenceqClient;
+import io.fenceq.verification.history.HistoryChecker;
+import io.fenceq.verification.report.Counter;
+import io.fenceq.verification.report.RunResult;
+import io.fenceq.verification.report.TimelineSecond;
+import io.fenceq.verification.workload.ArrivalSchedule;
+import io.fenceq.verification.workload.Workload;
+import io.netty.util.HashedWheelTimer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
+
+/** One run of a workload against a cluster: set-up, open-loop load with a checked history, and a drain. */
+@SuppressWarnings("FutureReturnValueIgnored") // Scheduled actions end with their executor.
+public final class LoadRun implements AutoCloseable {
+    /** Longer than any outage that a fault test causes, so that an enqueue fails only if the cluster is broken. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(15);
+    private static final int MAX_FINISHED_TASK_CAPACITY = 1 << 22;
+    private static final int MAX_ADMIN_CLIENTS = 8;
+    private static final int MAX_DESCRIBED_BACKLOG = 10;
+    private static final long START_DELAY_NANOS = 100_000_000;
+    private static final long DRAIN_POLL_MILLIS = 50;
+    private static final long SCRAPE_INTERVAL_SECONDS = 2;
+
+    private final Workload workload;
+    private final RunOptions options;
+    private final RunStatistics statistics = new RunStatistics();
+    private final HashedWheelTimer timer = new HashedWheelTimer(
+            new ThreadFactoryBuilder()
+                    .setNameFormat("load-timer")
+                    .setDaemon(true)
+                    .build(),
+            1,
+            MILLISECONDS,
+            4096);
+    private final ScheduledExecutorService monitor =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("load-monitor")
+                    .setDaemon(true)
+                    .build());
+    private final List<TimelineSecond> timeline = new ArrayList<>();
+    private final List<String> pendingEvents = new ArrayList<>();
+    private final CpuMeter generatorCpu =
+            new CpuMeter(List.of(ProcessHandle.current().pid()));
+    private final CpuMeter serverCpu;
+    private final HistoryChecker checker;
+    private final ClientResources resources;
+    private final List<FenceqClient> clients;
+    private final BrokerMetrics brokerMetrics;
+    private final QueueAdmin queues;
+    private final ProducerPool producers;
+    private final WorkerPool workers;
+    private long measuredStartNanos;
+    private long endNanos;
+
+    private LoadRun(Workload workload, RunOptions options) {
+        this.workload = workload;
+        this.options = options;
+        double taskCount = workload.ratePerSecond() * (workload.warmupSeconds() + workload.measuredSeconds() + 1);
+        checker = new HistoryChecker(
+                workload.queues().count(),
+                workload.queues().partitionCount(),
+                (int) Math.min(MAX_FINISHED_TASK_CAPACITY, 2 * taskCount + 1000),
+                System::nanoTime,
+                statistics);
+        var context =
+                new RunContext(workload, new TaskCodec(workload, options.generatorIndex()), checker, statistics, timer);
+        int processorCount = Runtime.getRuntime().availableProcessors();
+        resources = ClientResources.create(Math.max(1, Math.min(processorCount / 2, computeEventLoopDemand(workload))));
+        clients = IntStream.range(0, Math.min(options.addresses().size(), MAX_ADMIN_CLIENTS))
+                .mapToObj(index -> FenceqClient.connect(createClientOptions(index)))
+                .toList();
+        serverCpu = new CpuMeter(options.serverPids());
+        brokerMetrics = new BrokerMetrics(options.addresses());
+        queues = new QueueAdmin(context, clients, CALL_TIMEOUT);
+        producers = new ProducerPool(
+                context,
+                new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
+                this::createClientOptions);
+        workers = new WorkerPool(context, clients);
+    }
+
+    /** Keeps each event loop mostly idle, because time spent in its queue counts as dispatch latency. */
+    private static int computeEventLoopDemand(Workload workload) {
+        return 1
+                + (int) (workload.ratePerSecond() / 15_000)
+                + workload.workers().count() / 1000;
+    }
+
+    private ClientOptions createClientOptions(int clientIndex) {
+        return ClientOptions.of(options.addresses()).withResources(resources).withCallTimeout(CALL_TIMEOUT);
+    }
+
+    /** Creates the queues, connects the workers and starts the load. */
+    public static LoadRun start(Workload workload, RunOptions options) throws IOException, InterruptedException {
+        var run = new LoadRun(workload, options);
+        try {
+            run.prepareLoad();
+            run.startLoad();
+            return run;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            run.close();
+            throw e;
+        }
+    }
+
+    private void prepareLoad() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (!brokerMetrics.hasAnswered()) {
+            if (System.nanoTime() - startNanos > REACHABILITY_TIMEOUT.toNanos()) {
+                throw new IOException("no broker answers at " + String.join(",", options.addresses()));
+            }
+            brokerMetrics.startScrape();
+            Thread.sleep(DRAIN_POLL_MILLIS);
+        }
+        queues.createQueues();
+        printProgress("%,d queues created after %.1f s", workload.queues().count(), getSecondsSince(startNanos));
+        workers.startWorkers();
+        printProgress("%,d workers connected after %.1f s", workload.workers().count(), getSecondsSince(startNanos));
+        Thread.sleep(Math.max(0, options.startEpochMillis() - System.currentTimeMillis()));
+    }
+
+    private void startLoad() {
+        long startNanos = System.nanoTime() + START_DELAY_NANOS;
+        measuredStartNanos = startNanos + SECONDS.toNanos(workload.warmupSeconds());
+        endNanos = measuredStartNanos + SECONDS.toNanos(workload.measuredSeconds());
+        statistics.setMeasuredWindow(measuredStartNanos, endNanos);
+        producers.startLoad(startNanos, endNanos);
+
+        long secondNanos = SECONDS.toNanos(1);
+        for (CpuMeter meter : List.of(serverCpu, generatorCpu)) {
+            monitor.schedule(meter::markStart, measuredStartNanos - System.nanoTime(), NANOSECONDS);
+            monitor.schedule(meter::markEnd, endNanos - System.nanoTime(), NANOSECONDS);
+        }
+        monitor.scheduleAtFixedRate(
+                this::collectSecond, startNanos + secondNanos - System.nanoTime(), secondNanos, NANOSECONDS);
+        monitor.scheduleWithFixedDelay(brokerMetrics::startScrape, 0, SCRAPE_INTERVAL_SECONDS, SECONDS);
+        monitor.scheduleWithFixedDelay(
+                () -> queues.startSample(producers.getRecentQueueIndex()),
+                START_DELAY_NANOS,
+                secondNanos / workload.watermarkSamplesPerSecond(),
+                NANOSECONDS);
+    }
+
+    private synchronized void collectSecond() {
+        int second = timeline.size() + 1;
+        TimelineSecond values = statistics.collectSecond(second, List.copyOf(pendingEvents));
+        pendingEvents.clear();
+        timeline.add(values);
+        String phase = second <= workload.warmupSeconds()
+                ? "warm-up"
+                : second <= workload.warmupSeconds() + workload.measuredSeconds() ? "load" : "drain";
+        printProgress(
+                "%4d s %-7s  sent %,7d  completed %,7d  dispatch p50 %6.1f p99 %7.1f max %7.1f ms  violations %d",
+                second,
+                phase,
+                values.sentCount(),
+                values.completedCount(),
+                values.dispatchP50Millis(),
+                values.dispatchP99Millis(),
+                values.dispatchMaxMillis(),
+                checker.getViolations().getCount());
+    }
+
+    /** Adds {@code event}, such as an injected fault, to the timeline and the progress output. */
+    public synchronized void recordEvent(String event) {
+        pendingEvents.add(event);
+        options.progress().accept("       * " + event);
+    }
+
+    public long getCount(Counter counter) {
+        return statistics.getCount(counter);
+    }
+
+    /** Ends the load now, if that is earlier than the workload says. */
+    public void stopLoad() {
+        endNanos = Math.min(endNanos, System.nanoTime());
+        statistics.setMeasuredWindow(measuredStartNanos, endNanos);
+        producers.endLoadAt(endNanos);
+    }
+
+    /** Waits for the end of the load and for the queues to drain, and judges the history. */
+    public RunResult finishRun() throws IOException, InterruptedException {
+        producers.waitUntilSent();
+        long deadlineNanos = System.nanoTime() + SECONDS.toNanos(workload.drainTimeoutSeconds());
+        while ((producers.hasPendingEnqueues() || checker.hasOpenTasks()) && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(DRAIN_POLL_MILLIS);
+        }
+        List<Integer> undrainedQueues = queues.findUndrainedQueues(producers.getUsedQueueIndexes());
+        while (!undrainedQueues.isEmpty() && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(DRAIN_POLL_MILLIS);
+            undrainedQueues = queues.findUndrainedQueues(undrainedQueues);
+        }
+        long backlogCount = checker.finishHistory();
+        // The first call may return a scrape that began before the drain ended.
+        brokerMetrics.startScrape().join();
+        brokerMetrics.startScrape().join();
+        monitor.shutdownNow();
+        monitor.awaitTermination(1, SECONDS);
+        collectSecond();
+
+        Map<Counter, Long> counts = statistics.getCounts();
+        counts.put(Counter.BACKLOG, backlogCount);
+        counts.put(Counter.UNDRAINED_QUEUE, (long) undrainedQueues.size());
+        counts.put(Counter.UNVERIFIED_HAND_OUT, checker.getUnverifiedHandOutCount());
+        counts.put(Counter.STORE_TIMEOUT, brokerMetrics.getIncrease(BrokerMetrics.STORE_TIMEOUTS));
+        counts.put(Counter.UNCERTAIN_WRITE, brokerMetrics.getIncrease(BrokerMetrics.UNCERTAIN_WRITES));
+        return new RunResult(
+                workload,
+                1,
+                Math.max(0, endNanos - measuredStartNanos) / 1e9,
+                counts,
+                statistics.getHistograms(),
+                checker.getViolations().getCountsByType(),
+                checker.getViolations().getDescriptions(),
+                checker.describeBacklog(MAX_DESCRIBED_BACKLOG),
+                serverCpu.getSeconds(),
+                generatorCpu.getSeconds(),
+                null,
+                List.copyOf(timeline));
+    }
+
+    @FormatMethod
+    private void printProgress(String format, Object... arguments) {
+        options.progress().accept(String.format(Locale.ROOT, format, arguments));
+    }
+
+    private static double getSecondsSince(long nanos) {
+        return (System.nanoTime() - nanos) / 1e9;
+    }
+
+    @Override
+    public void close() {
+        monitor.shutdownNow();
+        producers.close();
+        workers.close();
+        clients.forEach(FenceqClient::close);
+        resources.close();
+        timer.stop();
+    }
+}

@@ -1,0 +1,152 @@
+package io.fenceq.verification.load;
+
+import io.fenceq.verification.history.DispatchListener;
+import io.fenceq.verification.history.TaskDescription;
+import io.fenceq.verification.report.Counter;
+import io.fenceq.verification.report.Latency;
+import io.fenceq.verification.report.Percentiles;
+import io.fenceq.verification.report.TimelineSecond;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** The counters and histograms of a run. Any thread records without blocking; one thread at a time reads. */
+final class RunStatistics implements DispatchListener {
+    /** The latencies of tasks scheduled inside and outside the measured window. */
+    private static final class LatencySeries {
+        final Recorder measuredRecorder = Latency.createRecorder();
+        final Recorder unmeasuredRecorder = Latency.createRecorder();
+        final Histogram measuredTotal = Latency.createHistogram();
+        final Histogram scratch = Latency.createHistogram();
+        final Histogram interval = Latency.createHistogram();
+
+        Percentiles collectInterval() {
+            measuredRecorder.getIntervalHistogramInto(interval);
+            measuredTotal.add(interval);
+            unmeasuredRecorder.getIntervalHistogramInto(scratch);
+            interval.add(scratch);
+            return Percentiles.of(interval);
+        }
+    }
+
+    private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
+    private final Map<Counter, Long> previousCounts = new EnumMap<>(Counter.class);
+    private final Map<Latency, LatencySeries> series = new EnumMap<>(Latency.class);
+    private volatile long measuredStartNanos = Long.MAX_VALUE;
+    private volatile long measuredEndNanos = Long.MAX_VALUE;
+
+    RunStatistics() {
+        for (Counter counter : Counter.values()) {
+            counters.put(counter, new LongAdder());
+        }
+        for (Latency latency : Latency.values()) {
+            series.put(latency, new LatencySeries());
+        }
+    }
+
+    void setMeasuredWindow(long startNanos, long endNanos) {
+        measuredStartNanos = startNanos;
+        measuredEndNanos = endNanos;
+    }
+
+    private boolean isMeasured(long nanos) {
+        return nanos >= measuredStartNanos && nanos < measuredEndNanos;
+    }
+
+    @SuppressWarnings("NullAway") // The constructor adds every counter.
+    private LongAdder getAdder(Counter counter) {
+        return counters.get(counter);
+    }
+
+    @SuppressWarnings("NullAway") // The constructor adds every series.
+    private LatencySeries getSeries(Latency latency) {
+        return series.get(latency);
+    }
+
+    void incrementCounter(Counter counter) {
+        getAdder(counter).increment();
+    }
+
+    long getCount(Counter counter) {
+        return getAdder(counter).sum();
+    }
+
+    void recordSend(TaskDescription task, long nowNanos) {
+        incrementCounter(Counter.SENT);
+        recordLatency(Latency.SEND_LAG, task, nowNanos - task.scheduledNanos());
+    }
+
+    void recordAcknowledgment(TaskDescription task, long nowNanos) {
+        incrementCounter(Counter.ACKNOWLEDGED);
+        recordLatency(Latency.ENQUEUE, task, nowNanos - task.scheduledNanos());
+    }
+
+    @Override
+    public void onFirstHandOut(
+            TaskDescription task, long runnableNanos, long receivedNanos, boolean hasWaitedForPredecessor) {
+        recordLatency(Latency.DISPATCH, task, receivedNanos - runnableNanos);
+        if (hasWaitedForPredecessor && isMeasured(task.scheduledNanos())) {
+            incrementCounter(Counter.MEASURED_WAITED);
+        }
+    }
+
+    @Override
+    public void onTaskFinished(long nowNanos) {
+        incrementCounter(Counter.COMPLETED);
+        if (isMeasured(nowNanos)) {
+            incrementCounter(Counter.MEASURED_COMPLETED);
+        }
+    }
+
+    private void recordLatency(Latency latency, TaskDescription task, long nanos) {
+        LatencySeries target = getSeries(latency);
+        Recorder recorder = isMeasured(task.scheduledNanos()) ? target.measuredRecorder : target.unmeasuredRecorder;
+        recorder.recordValue(Latency.toMicros(nanos));
+    }
+
+    /** Returns what happened since the previous call. */
+    synchronized TimelineSecond collectSecond(int second, List<String> events) {
+        Percentiles dispatch = getSeries(Latency.DISPATCH).collectInterval();
+        return new TimelineSecond(
+                second,
+                collectIncrease(Counter.SENT),
+                collectIncrease(Counter.COMPLETED),
+                collectIncrease(Counter.FAILED_ENQUEUE),
+                dispatch.p50(),
+                dispatch.p99(),
+                dispatch.max(),
+                getSeries(Latency.ENQUEUE).collectInterval().p99(),
+                getSeries(Latency.SEND_LAG).collectInterval().max(),
+                events);
+    }
+
+    private long collectIncrease(Counter counter) {
+        long count = getCount(counter);
+        Long previousCount = previousCounts.put(counter, count);
+        return previousCount == null ? count : count - previousCount;
+    }
+
+    Map<Counter, Long> getCounts() {
+        Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+        counters.forEach((counter, adder) -> counts.put(counter, adder.sum()));
+        return counts;
+    }
+
+    /** Returns the measured latencies up to the last collected second. What never arrived counts as infinite. */
+    synchronized Map<Latency, Histogram> getHistograms() {
+        long sentCount = getSeries(Latency.SEND_LAG).measuredTotal.getTotalCount();
+        Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
+        series.forEach((latency, values) -> {
+            Histogram histogram = values.measuredTotal.copy();
+            long missingCount = sentCount - histogram.getTotalCount();
+            if (missingCount > 0) {
+                histogram.recordValueWithCount(Latency.INFINITE_MICROS, missingCount);
+            }
+            histograms.put(latency, histogram);
+        });
+        return histograms;
+    }
+}

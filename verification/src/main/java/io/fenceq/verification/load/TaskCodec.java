@@ -1,0 +1,110 @@
+package io.fenceq.verification.load;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fenceq.client.TaskRequest;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.verification.history.TaskDescription;
+import io.fenceq.verification.workload.Workload;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/**
+ * Maps the indexes of a run to names and payloads, and back. Queue names repeat between runs of one workload, so that
+ * runs reuse queues; task keys and ordering keys are new in each run.
+ */
+final class TaskCodec {
+    /** The result of parsing a name that this run did not create. */
+    static final int FOREIGN = -2;
+
+    private final long runId = new SecureRandom().nextLong();
+    private final String keyPrefix = Long.toString(runId >>> 16, Character.MAX_RADIX) + "-";
+    private final Workload workload;
+    private final String queuePrefix;
+    private final String[] queueNames;
+
+    TaskCodec(Workload workload, int generatorIndex) {
+        this.workload = workload;
+        Workload.Queues queues = workload.queues();
+        // Queues with other settings get other names, so that creating them never conflicts.
+        int settingsHash = Objects.hash(
+                queues.countPerGroup(),
+                queues.partitionCount(),
+                queues.leaseMillis(),
+                workload.workers().poolCount());
+        queuePrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".g" + generatorIndex + ".";
+        queueNames = new String[queues.count()];
+        Arrays.setAll(
+                queueNames, index -> getPoolPrefix(index % workload.workers().poolCount()) + index);
+    }
+
+    String getQueueName(int queueIndex) {
+        return queueNames[queueIndex];
+    }
+
+    String getGroupName(int queueIndex) {
+        return queuePrefix + "group." + queueIndex / workload.queues().countPerGroup();
+    }
+
+    String getPoolPrefix(int poolIndex) {
+        return queuePrefix + "p" + poolIndex + ".";
+    }
+
+    String getTaskKey(long taskIndex) {
+        return keyPrefix + taskIndex;
+    }
+
+    String getOrderingKey(int keyIndex) {
+        return keyPrefix + keyIndex;
+    }
+
+    TaskRequest createRequest(TaskDescription task) {
+        return createRequest(task, createPayload(task.index()));
+    }
+
+    TaskRequest createRequest(TaskDescription task, ByteString payload) {
+        TaskRequest request = TaskRequest.of(getTaskKey(task.index()), payload);
+        if (task.delayMillis() > 0) {
+            request = request.withDelay(Duration.ofMillis(task.delayMillis()));
+        }
+        return task.keyIndex() == TaskDescription.NO_KEY
+                ? request
+                : request.withOrderingKey(getOrderingKey(task.keyIndex()));
+    }
+
+    /** Returns incompressible bytes that depend on the run and the task. */
+    ByteString createPayload(long taskIndex) {
+        var random = new SplittableRandom(runId ^ taskIndex);
+        var buffer = ByteBuffer.allocate(workload.payloadBytes() + Long.BYTES);
+        while (buffer.position() < workload.payloadBytes()) {
+            buffer.putLong(random.nextLong());
+        }
+        return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, workload.payloadBytes());
+    }
+
+    long parseTaskIndex(String taskKey) {
+        return taskKey.startsWith(keyPrefix) ? parseIndex(taskKey, keyPrefix.length()) : FOREIGN;
+    }
+
+    int parseKeyIndex(LeasedTask task) {
+        return task.hasOrderingKey() ? (int) parseTaskIndex(task.getOrderingKey()) : TaskDescription.NO_KEY;
+    }
+
+    int parseQueueIndex(String queue) {
+        long index = parseIndex(queue, queue.lastIndexOf('.') + 1);
+        return index >= 0 && index < queueNames.length && queueNames[(int) index].equals(queue) ? (int) index : FOREIGN;
+    }
+
+    private static long parseIndex(String text, int offset) {
+        try {
+            long index = Long.parseLong(text, offset, text.length(), 10);
+            return index >= 0 ? index : FOREIGN;
+        } catch (NumberFormatException e) {
+            return FOREIGN;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.fenceq.verification.report;
+
+import com.google.common.base.CaseFormat;
+
+/** The counters of a run. Those without the prefix MEASURED include the warm-up and the drain. */
+public enum Counter {
+    SENT,
+    ACKNOWLEDGED,
+    FAILED_ENQUEUE,
+    HAND_OUT,
+    COMPLETED,
+    MEASURED_COMPLETED,
+    MEASURED_WAITED,
+    /** Deliberate repeats of a task key that got the expected answer. */
+    CHECKED_DUPLICATE,
+    WATERMARK_SAMPLE,
+    STALE_ATTEMPT,
+    STALE_EPOCH,
+    /** Hand-outs of tasks that an earlier run left in the queues. */
+    FOREIGN_HAND_OUT,
+    UNVERIFIED_HAND_OUT,
+    /** Tasks that were unfinished at the end of the drain. */
+    BACKLOG,
+    UNDRAINED_QUEUE,
+    /** Write requests that the store answered with an unknown outcome. */
+    STORE_TIMEOUT,
+    /** Lease renewals after an uncertain write. */
+    UNCERTAIN_WRITE;
+
+    /** True if the brokers count it, so that all generators see the same events. */
+    boolean isClusterWide() {
+        return this == STORE_TIMEOUT || this == UNCERTAIN_WRITE;
+    }
+
+    String getFieldName() {
+        return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_CAMEL, name()) + "Count";
+    }
+}

@@ -1,0 +1,152 @@
+package io.fenceq.verification.workload;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** The load of one generator process. docs/testing.md describes each field. */
+public record Workload(
+        int version,
+        String name,
+        double ratePerSecond,
+        int payloadBytes,
+        int warmupSeconds,
+        int measuredSeconds,
+        int drainTimeoutSeconds,
+        int producerCount,
+        double duplicateFraction,
+        int watermarkSamplesPerSecond,
+        boolean requiresStoreTimeouts,
+        Queues queues,
+        Keys keys,
+        Workers workers) {
+    private static final int VERSION = 1;
+    private static final int MAX_SECONDS = 7 * 24 * 3600;
+
+    public Workload {
+        checkArgument(version == VERSION, "version is %s, but this build reads only version %s", version, VERSION);
+        checkArgument(
+                name.matches("[A-Za-z0-9_-]{1,64}"), "name must be 1 to 64 of A-Z a-z 0-9 _ -, but is '%s'", name);
+        checkRange("ratePerSecond", ratePerSecond, 0.1, 10_000_000);
+        checkRange("payloadBytes", payloadBytes, 0, 1 << 20);
+        checkRange("warmupSeconds", warmupSeconds, 0, MAX_SECONDS);
+        checkRange("measuredSeconds", measuredSeconds, 1, MAX_SECONDS);
+        checkRange("drainTimeoutSeconds", drainTimeoutSeconds, 1, MAX_SECONDS);
+        checkRange("producerCount", producerCount, 1, 1000);
+        checkRange("duplicateFraction", duplicateFraction, 0, 1);
+        checkRange("watermarkSamplesPerSecond", watermarkSamplesPerSecond, 1, 10_000);
+        checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
+    }
+
+    /** Queue {@code i} belongs to ordering group {@code i / countPerGroup}; the skew applies to the groups. */
+    public record Queues(int count, int countPerGroup, double zipfExponent, int partitionCount, long leaseMillis) {
+        public Queues {
+            checkRange("queues.count", count, 1, 1_000_000);
+            checkArgument(
+                    countPerGroup >= 1 && count % countPerGroup == 0,
+                    "queues.countPerGroup must divide queues.count (%s), but is %s",
+                    count,
+                    countPerGroup);
+            checkRange("queues.zipfExponent", zipfExponent, 0, 10);
+            checkRange("queues.partitionCount", partitionCount, 1, Math.min(8192, 10_000_000 / count));
+            checkRange("queues.leaseMillis", (double) leaseMillis, 100, 12 * 3600 * 1000);
+        }
+    }
+
+    /** The tasks that are neither hot nor unkeyed have a uniformly drawn cold key. */
+    public record Keys(
+            int hotCount,
+            double hotFraction,
+            double hottestRatePerSecond,
+            boolean isHotCountScaledWithRate,
+            int coldCount,
+            double unkeyedFraction) {
+        public Keys {
+            checkRange("keys.hotCount", hotCount, 1, 10_000_000);
+            checkRange("keys.hotFraction", hotFraction, 0, 1);
+            checkRange("keys.hottestRatePerSecond", hottestRatePerSecond, 0, 10_000_000);
+            checkRange("keys.coldCount", coldCount, 1, 1_000_000_000);
+            checkRange("keys.unkeyedFraction", unkeyedFraction, 0, 1);
+            checkRange("keys.hotFraction + keys.unkeyedFraction", hotFraction + unkeyedFraction, 0, 1);
+        }
+
+        Keys withCounts(int newHotCount, int newColdCount) {
+            return new Keys(
+                    newHotCount,
+                    hotFraction,
+                    hottestRatePerSecond,
+                    isHotCountScaledWithRate,
+                    newColdCount,
+                    unkeyedFraction);
+        }
+    }
+
+    /** Worker {@code i} serves the queues whose index is congruent to {@code i} modulo {@code poolCount}. */
+    public record Workers(int count, int slotCount, int poolCount, double handlerMeanMillis, double handlerSigma) {
+        public Workers {
+            checkRange("workers.count", count, 1, 100_000);
+            checkRange("workers.slotCount", slotCount, 1, 10_000);
+            checkRange("workers.handlerMeanMillis", handlerMeanMillis, 0, 600_000);
+            checkRange("workers.handlerSigma", handlerSigma, 0, 3);
+        }
+    }
+
+    /** Returns this workload at another rate, with hot keys in proportion if it asks for that. */
+    public Workload withRate(double newRate) {
+        checkRange("ratePerSecond", newRate, 0.1, 10_000_000);
+        double keyFactor = keys.isHotCountScaledWithRate() ? newRate / ratePerSecond : 1;
+        int hotCount = (int) Math.max(1, Math.round(keys.hotCount() * keyFactor));
+        return withSizes(newRate, queues, keys.withCounts(hotCount, keys.coldCount()), workers);
+    }
+
+    /** Returns the share of one of {@code generatorCount} processes that run this workload together. */
+    public Workload divideAmong(int generatorCount) {
+        int groupCount = queues.count() / queues.countPerGroup();
+        checkRange("the generator count", generatorCount, 1, Math.min(groupCount, workers.count()));
+        int queueCount = groupCount / generatorCount * queues.countPerGroup();
+        int workerCount = workers.count() / generatorCount;
+        return withSizes(
+                ratePerSecond / generatorCount,
+                new Queues(
+                        queueCount,
+                        queues.countPerGroup(),
+                        queues.zipfExponent(),
+                        queues.partitionCount(),
+                        queues.leaseMillis()),
+                keys.withCounts(
+                        Math.max(1, keys.hotCount() / generatorCount), Math.max(1, keys.coldCount() / generatorCount)),
+                new Workers(
+                        workerCount,
+                        workers.slotCount(),
+                        Math.min(workers.poolCount(), Math.min(workerCount, queueCount)),
+                        workers.handlerMeanMillis(),
+                        workers.handlerSigma()));
+    }
+
+    private Workload withSizes(double newRate, Queues newQueues, Keys newKeys, Workers newWorkers) {
+        return new Workload(
+                version,
+                name,
+                newRate,
+                payloadBytes,
+                warmupSeconds,
+                measuredSeconds,
+                drainTimeoutSeconds,
+                producerCount,
+                duplicateFraction,
+                watermarkSamplesPerSecond,
+                requiresStoreTimeouts,
+                newQueues,
+                newKeys,
+                newWorkers);
+    }
+
+    private static void checkRange(String field, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException(field + " must be between " + formatNumber(min) + " and "
+                    + formatNumber(max) + ", but is " + formatNumber(value));
+        }
+    }
+
+    private static String formatNumber(double value) {
+        return value == Math.rint(value) ? Long.toString((long) value) : Double.toString(value);
+    }
+}

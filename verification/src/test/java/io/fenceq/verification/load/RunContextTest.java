@@ -1,0 +1,85 @@
+package io.fenceq.verification.load;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.verification.history.HandOut;
+import io.fenceq.verification.history.HistoryChecker;
+import io.fenceq.verification.history.TaskDescription;
+import io.fenceq.verification.history.ViolationType;
+import io.fenceq.verification.report.Counter;
+import io.fenceq.verification.workload.Workload;
+import io.fenceq.verification.workload.WorkloadReader;
+import io.netty.util.HashedWheelTimer;
+import java.io.IOException;
+import java.util.Map;
+import java.util.zip.Deflater;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RunContextTest {
+    private RunContext context;
+    private LeasedTask.Builder task;
+
+    @BeforeEach
+    void enqueueTask() throws IOException {
+        Workload workload = WorkloadReader.parseWorkload("{}", Map.of());
+        var statistics = new RunStatistics();
+        var codec = new TaskCodec(workload, 0);
+        var checker = new HistoryChecker(1, 1, 16, System::nanoTime, statistics);
+        context = new RunContext(workload, codec, checker, statistics, new HashedWheelTimer());
+        checker.recordEnqueueCalled(new TaskDescription(5, 0, 7, System.nanoTime(), 0));
+        task = LeasedTask.newBuilder()
+                .setQueue(codec.getQueueName(0))
+                .setTaskKey(codec.getTaskKey(5))
+                .setOrderingKey(codec.getOrderingKey(7))
+                .setPayload(codec.createPayload(5))
+                .setTaskId(10)
+                .setAttempt(1);
+    }
+
+    private Map<ViolationType, Long> receiveTask() {
+        context.recordHandOut(task.build(), 0, true, HandOut.UNKNOWN_TIME);
+        return context.checker().getViolations().getCountsByType();
+    }
+
+    @Test
+    void acceptsIntactTask() {
+        assertNotNull(context.recordHandOut(task.build(), 0, true, HandOut.UNKNOWN_TIME));
+        assertEquals(0, context.checker().getViolations().getCount());
+    }
+
+    @Test
+    void detectsPayloadOfAnotherTask() {
+        task.setPayload(context.codec().createPayload(6));
+        assertEquals(Map.of(ViolationType.CORRUPTED_TASK, 1L), receiveTask());
+    }
+
+    @Test
+    void detectsMissingOrderingKey() {
+        task.clearOrderingKey();
+        assertEquals(Map.of(ViolationType.CORRUPTED_TASK, 1L), receiveTask());
+    }
+
+    @Test
+    void ignoresTaskOfEarlierRun() {
+        task.setTaskKey(new TaskCodec(context.workload(), 0).getTaskKey(5));
+        assertNull(context.recordHandOut(task.build(), 0, true, HandOut.UNKNOWN_TIME));
+        assertEquals(1, context.statistics().getCount(Counter.FOREIGN_HAND_OUT));
+    }
+
+    @Test
+    void createsIncompressiblePayloads() {
+        var deflater = new Deflater();
+        deflater.setInput(context.codec()
+                .createPayload(1)
+                .concat(context.codec().createPayload(2))
+                .toByteArray());
+        deflater.finish();
+        assertTrue(deflater.deflate(new byte[1024]) >= 2 * 256);
+        deflater.end();
+    }
+}

@@ -148,7 +148,8 @@ public final class Connection {
         }
     }
 
-    private long getUnsentBytes() {
+    /** Returns the bytes that wait for the socket. Small values are rounded up to a few MiB. */
+    public long getUnsentBytes() {
         if (peer == null) return bytesBeforeOpen;
         Channel openChannel = requireNonNull(channel);
         // An inactive channel reports Long.MAX_VALUE, and its close event follows.

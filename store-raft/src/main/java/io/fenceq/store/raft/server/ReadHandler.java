@@ -36,6 +36,9 @@ final class ReadHandler implements AutoCloseable {
     /** Operations whose results would not fit in the reply are {@link ReadResult.Unavailable}. */
     private static final int MAX_RESULT_BYTES = Frames.MAX_FRAME_BYTES - (4 << 20);
 
+    /** Keeps a burst of large results below the limit at which the connection would be closed. */
+    private static final int MAX_UNSENT_BYTES = Connection.MAX_OUTBOUND_BYTES - Frames.MAX_FRAME_BYTES;
+
     /** An upper bound on the encoding of one result, value or row, apart from its keys and values. */
     private static final int ELEMENT_OVERHEAD_BYTES = 16;
 
@@ -122,10 +125,22 @@ final class ReadHandler implements AutoCloseable {
                     offloadEndNanos = nowNanos + OFFLOAD_DURATION_FACTOR * elapsedNanos;
                 if (elapsedNanos > budgetNanos && results.size() < operations.size()) return false;
             }
+            if (connection.getEventLoop().inEventLoop()) {
+                sendResults();
+            } else {
+                connection.getEventLoop().execute(this::sendResults);
+            }
+            return true;
+        }
+
+        private void sendResults() {
+            if (connection.getUnsentBytes() > MAX_UNSENT_BYTES) {
+                requestRetry("earlier results are still unsent");
+                return;
+            }
             ByteBuf frame = Messages.startFrame(Messages.RESULT, requestId, (int) resultBytes);
             ReadCodec.encodeResults(results, frame);
             connection.send(frame);
-            return true;
         }
 
         private void addResult(ReadResult result) {

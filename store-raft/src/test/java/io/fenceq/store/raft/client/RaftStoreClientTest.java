@@ -18,6 +18,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.server.WriteTimeouts;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.InMemoryState;
+import io.fenceq.transport.Connection;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Handshake;
 import io.netty.channel.EventLoop;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -186,6 +188,31 @@ class RaftStoreClientTest {
         } finally {
             released.complete(null);
         }
+    }
+
+    @Test
+    void keepsTheConnectionWhenResultsExceedItsOutboundLimit() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        store.write(createAcquisition(0));
+        int valueBytes = 8 << 20;
+        Mutations.Builder mutations = new Mutations.Builder();
+        mutations.put(new byte[] {1}, new byte[valueBytes], Mutations.NEVER_EXPIRES);
+        store.write(createCommit(1, mutations.build()));
+        int readCount = Connection.MAX_OUTBOUND_BYTES / valueBytes + 4;
+        CountDownLatch startedReads = new CountDownLatch(readCount);
+        nodes.get(0).beforeRead = startedReads::countDown;
+
+        // The client reads nothing from its socket until the server has produced every result.
+        CompletableFuture<List<ReadResult>> firstResults = new CompletableFuture<>();
+        store.callOnStoreThread(client -> {
+            for (int index = 0; index < readCount; index++)
+                client.read(0, List.of(createGet()), firstResults::complete);
+            EventLoops.runAfterIteration(eventLoop, () -> Uninterruptibles.awaitUninterruptibly(startedReads));
+            return true;
+        });
+        firstResults.get();
+        store.read(createGet());
+        assertEquals(1, nodes.get(0).clientConnectionCount.get());
     }
 
     @Test

@@ -23,11 +23,13 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real store server with one group, whose leadership the test controls. Nodes share their state instead of a log. */
 final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteResult>>, AutoCloseable {
     static final int SHARD_COUNT = 1024;
 
+    final AtomicInteger clientConnectionCount = new AtomicInteger();
     volatile long clusterId = 1;
     volatile boolean isSpaceLow;
     volatile Runnable beforeRead = () -> {};
@@ -49,7 +51,10 @@ final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteRe
         this.clusterAddresses = clusterAddresses;
         GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT);
         server = new StoreServer(eventLoop, this, List.of(group), timeouts);
-        transport = TransportServer.bind(eventLoop, "127.0.0.1:0", this::getClusterId, getNodeName(), server);
+        transport = TransportServer.bind(eventLoop, "127.0.0.1:0", this::getClusterId, getNodeName(), peer -> {
+            if (peer.clusterId() == clusterId) clientConnectionCount.incrementAndGet();
+            return server.acceptConnection(peer);
+        });
         clusterAddresses.add("127.0.0.1:" + transport.getPort());
     }
 

@@ -1,0 +1,42 @@
+# Membership
+
+## Problem
+
+Every broker computes placement from the list of live brokers. No guarantee depends on that list, because leases fence
+stale owners, but latency does: a dead broker that stays in the list stalls its shards, and a live broker that drops out
+of it moves its shards twice. The targets are a stall of at most 1 s after a kill and 2 s after a pause, no shard moved
+by a store failover, and up to 1,000 brokers.
+
+## Options
+
+These were compared by arithmetic. Only the last was built.
+
+| Option | Cost at 1,000 brokers, 5 heartbeats/s each | Why not |
+|---|---|---|
+| Heartbeats as replicated writes | 5,000 more fsynced writes/s | A slow disk or an injected write timeout would look like a dead broker. |
+| Only joins and leaves replicated | One log entry per change | A new leader still has to learn who is alive, and the state machine would have to know about brokers. |
+| Gossip between brokers | Constant per broker | Views have no total order, which the rule "never acquire from an owner with a newer view" needs. |
+| Whole view pushed on each change | About 60 KB to each of 1,000 brokers | 60 MB per change, and a rolling restart makes several changes per broker. |
+| **Soft state at one Raft leader, with deltas** | About 100 B to each broker per change | Chosen. |
+
+## Design
+
+- The leader of group 0 holds the members in memory (`MembershipService`). A view version is the Raft term in the upper
+  32 bits and a counter below. A term has one leader and is durable, so versions increase without a write.
+- A closed connection removes its member at once. Silence removes it after 1.2 s, which is six heartbeats.
+- All changes of one event loop iteration become one delta. A delta names its base by a digest, the sum of the members'
+  hashes, instead of by version, so it also applies across leaders. A client whose digest differs asks for the whole view.
+- A new leader publishes nothing and confirms no heartbeat for 1.2 s. Clients repeat their last heartbeat as soon as they
+  learn of the election, with the digest of their view. When the registered members match the digest of the newest
+  reported view, the grace period ends early, and each client receives an empty delta with the new version.
+- A gap of more than 400 ms between two events at the leader means that the leader was paused. It then removes nobody
+  for 1.2 s, not even on a closed connection, because clients close connections that have been silent for 4 s.
+- A leader that loses its majority steps down and discards its members. A client accepts views only from the claimant
+  with the highest term, and never a lower version.
+
+## Known costs
+
+- If a broker and the leader of group 0 die together, the digests never match. The broker is removed only after the
+  election and the full grace period.
+- A broker that reaches the followers but not the leader is removed, although the store is available.
+- Two live processes with one name replace each other on every heartbeat.

@@ -85,17 +85,20 @@ final class BrokerConnection {
     /** Ticks since the first retryable problem that no other response followed, or -1. */
     private int failingTickCount = -1;
 
-    BrokerConnection(ClientEnvironment environment, List<String> addresses, Observer observer) {
+    BrokerConnection(ClientEnvironment environment, ClientOptions options, Observer observer) {
         this.environment = environment;
-        this.addresses = addresses;
+        this.addresses = options.getAddresses();
+        String preferredAddress = options.getPreferredAddress();
+        this.addressIndex = preferredAddress != null
+                ? addresses.indexOf(preferredAddress)
+                : environment.getRandom().nextInt(addresses.size());
         this.observer = observer;
     }
 
-    /** Connects to a random address, unless already started. */
+    /** Connects, unless already started. */
     void start() {
         if (isStarted) return;
         isStarted = true;
-        addressIndex = environment.getRandom().nextInt(addresses.size());
         openStream();
         environment.schedule(TICK_MILLIS, this::runTick);
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings of a {@link FenceqClient}. Immutable. */
 public final class ClientOptions {
     private final List<String> addresses;
+    private @Nullable String preferredAddress;
     private @Nullable ClientResources resources;
     private Duration callTimeout = Duration.ofSeconds(30);
     private int maxPendingCalls = 100_000;
@@ -31,6 +32,16 @@ public final class ClientOptions {
                     address);
         }
         return new ClientOptions(List.copyOf(addresses));
+    }
+
+    /** The client and its workers try this one of the addresses first, instead of a random one. */
+    public ClientOptions withPreferredAddress(String preferredAddress) {
+        checkArgument(
+                addresses.contains(preferredAddress),
+                "preferredAddress must be one of %s: '%s'",
+                addresses,
+                preferredAddress);
+        return copyWith(copy -> copy.preferredAddress = preferredAddress);
     }
 
     /** Uses shared threads, which the caller closes after the client. By default a client has its own. */
@@ -61,6 +72,11 @@ public final class ClientOptions {
     }
 
     @Nullable
+    String getPreferredAddress() {
+        return preferredAddress;
+    }
+
+    @Nullable
     ClientResources getResources() {
         return resources;
     }
@@ -79,6 +95,7 @@ public final class ClientOptions {
 
     private ClientOptions copyWith(Consumer<ClientOptions> change) {
         var copy = new ClientOptions(addresses);
+        copy.preferredAddress = preferredAddress;
         copy.resources = resources;
         copy.callTimeout = callTimeout;
         copy.maxPendingCalls = maxPendingCalls;

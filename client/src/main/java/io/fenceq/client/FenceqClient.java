@@ -144,7 +144,7 @@ public final class FenceqClient implements AutoCloseable {
             List<String> queues, WorkerOptions workerOptions, AsyncTaskHandler handler) {
         checkState(!isClosed, "the client is closed");
         ClientEnvironment environment = resources.createEnvironment();
-        var session = new WorkerSession(environment, options.getAddresses(), queues, workerOptions, handler);
+        var session = new WorkerSession(environment, options, queues, workerOptions, handler);
         var worker = new Worker(environment, session);
         workers.add(worker);
         var unused = session.whenTerminated().whenComplete((result, refusal) -> workers.remove(worker));

@@ -29,7 +29,7 @@ public final class Producer {
     public Producer(ClientEnvironment environment, ClientOptions options) {
         this.environment = environment;
         this.options = options;
-        this.connection = new BrokerConnection(environment, options.getAddresses(), new BrokerConnection.Observer() {});
+        this.connection = new BrokerConnection(environment, options, new BrokerConnection.Observer() {});
         this.caller = new RetryingCaller(environment, connection);
         this.sequencer = new KeySequencer(environment, caller, results);
     }

@@ -58,7 +58,7 @@ public final class WorkerSession {
     /** {@code queues} are names, or prefixes ending in "*". */
     public WorkerSession(
             ClientEnvironment environment,
-            List<String> addresses,
+            ClientOptions clientOptions,
             List<String> queues,
             WorkerOptions options,
             AsyncTaskHandler handler) {
@@ -66,7 +66,7 @@ public final class WorkerSession {
         this.environment = environment;
         this.options = options;
         this.handler = handler;
-        this.connection = new BrokerConnection(environment, addresses, new StreamObserver());
+        this.connection = new BrokerConnection(environment, clientOptions, new StreamObserver());
         this.retryPolicy = new RetryPolicy(environment);
         this.subscription = Subscription.newBuilder()
                 .addAllQueues(queues)

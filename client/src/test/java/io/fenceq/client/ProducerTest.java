@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTest {
     private static final ClientOptions OPTIONS = ClientOptions.of(List.of("a:1", "b:1"));
@@ -267,6 +269,14 @@ class ProducerTest {
         environment.advance(1_800);
         assertTrue(first.isClosed);
         takeEnqueue("charge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a:1", "b:1"})
+    void triesPreferredAddressFirst(String address) {
+        producer = new Producer(environment, OPTIONS.withPreferredAddress(address));
+        enqueue("q", "charge", "k");
+        assertEquals(address, getStream().address);
     }
 
     @Test

@@ -55,10 +55,11 @@ class WorkerSessionTest {
                 .withConcurrency(1)
                 .withAttemptTimeout(Duration.ofSeconds(10))
                 .withListener(listener);
-        session = new WorkerSession(environment, List.of("a:1", "b:1"), List.of("q"), options, task -> {
-            calls.add(new HandlerCall(task, new CompletableFuture<>()));
-            return calls.get(calls.size() - 1).result();
-        });
+        session =
+                new WorkerSession(environment, ClientOptions.of(List.of("a:1", "b:1")), List.of("q"), options, task -> {
+                    calls.add(new HandlerCall(task, new CompletableFuture<>()));
+                    return calls.get(calls.size() - 1).result();
+                });
         session.start();
     }
 

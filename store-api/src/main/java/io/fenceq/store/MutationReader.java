@@ -25,6 +25,21 @@ public final class MutationReader {
         this.endOffset = offset + length;
     }
 
+    /** Returns whether the valid mutation that starts at {@code offset} is a delete. */
+    public static boolean isDeleteAt(byte[] encoded, int offset) {
+        return encoded[offset] == Mutations.DELETE;
+    }
+
+    /** Returns the key offset of the valid mutation that starts at {@code offset}. */
+    public static int getKeyOffsetAt(int offset) {
+        return offset + 2;
+    }
+
+    /** Returns the key length of the valid mutation that starts at {@code offset}. */
+    public static int getKeyLengthAt(byte[] encoded, int offset) {
+        return Byte.toUnsignedInt(encoded[offset + 1]);
+    }
+
     /** Moves to the next mutation, or returns false at the end. Throws {@link IllegalArgumentException} if malformed. */
     public boolean readNext() {
         if (position == endOffset) return false;
@@ -40,6 +55,11 @@ public final class MutationReader {
                 ? (long) LONG.get(encoded, skipBytes(Long.BYTES))
                 : Mutations.NEVER_EXPIRES;
         return true;
+    }
+
+    /** Returns the offset of the mutation that {@link #readNext} reads next. */
+    public int getPosition() {
+        return position;
     }
 
     public boolean isDelete() {

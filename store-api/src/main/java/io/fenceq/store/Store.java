@@ -17,6 +17,9 @@ public interface Store extends AutoCloseable {
     /** Keys are compared as unsigned bytes. A key whose first byte is at least this value is never scanned. */
     int FIRST_UNSCANNED_KEY_BYTE = 0x80;
 
+    /** A hint for speed only: keys whose first byte is at least this value are very numerous and long-lived. */
+    int FIRST_RETAINED_KEY_BYTE = 0xC0;
+
     StoreLayout getLayout();
 
     /**

@@ -1,0 +1,117 @@
+package io.fenceq.store.raft.state;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The background threads of one open database. After the first failure no further task runs. */
+final class BackgroundTasks {
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundTasks.class);
+
+    private final List<ExecutorService> threads = new ArrayList<>();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final Semaphore stopSignal = new Semaphore(0);
+    private volatile boolean isStopping;
+
+    /** A task without a result. */
+    interface Task {
+        void run() throws RocksDBException;
+    }
+
+    /** One step of a loop. */
+    interface Step {
+        /** Returns the delay before the next step. */
+        Duration run() throws RocksDBException;
+    }
+
+    /** Returns a new thread that runs its tasks in order. */
+    Executor createThread(String name) {
+        ExecutorService thread =
+                Executors.newSingleThreadExecutor(new DefaultThreadFactory("store-" + name, /* daemon= */ true));
+        threads.add(thread);
+        return thread;
+    }
+
+    CompletableFuture<Void> runTask(Executor thread, Task task) {
+        return this.<Boolean>callTask(thread, () -> {
+                    task.run();
+                    return true;
+                })
+                .thenRun(() -> {});
+    }
+
+    <T> CompletableFuture<T> callTask(Executor thread, Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        try {
+            thread.execute(() -> {
+                try {
+                    checkRunning();
+                    result.complete(task.call());
+                } catch (Throwable e) {
+                    recordFailure(e);
+                    result.completeExceptionally(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(e);
+        }
+        return result;
+    }
+
+    /** Repeats {@code step} on a new thread until the tasks stop or fail. */
+    void startLoop(String name, Duration initialDelay, Step step) {
+        var unused = callTask(createThread(name), () -> {
+            for (Duration delay = initialDelay; !stopSignal.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS); ) {
+                checkRunning();
+                delay = step.run();
+            }
+            return true;
+        });
+    }
+
+    void recordFailure(Throwable cause) {
+        if (!isStopping && failure.compareAndSet(null, cause)) LOG.error("The state storage failed", cause);
+    }
+
+    /** Throws if a task has failed, or if the tasks are stopping. */
+    void checkRunning() {
+        Throwable cause = failure.get();
+        if (cause != null) throw new IllegalStateException("the state storage failed: " + cause.getMessage(), cause);
+        if (isStopping) throw new CancellationException("the state machine is closed");
+    }
+
+    /** Fails the queued tasks, calls {@code abortRunningTasks}, and waits until no task uses the database. */
+    void stopTasks(Runnable abortRunningTasks) {
+        isStopping = true;
+        stopSignal.release(threads.size());
+        abortRunningTasks.run();
+        threads.forEach(ExecutorService::shutdown);
+        boolean wasInterrupted = false;
+        for (ExecutorService thread : threads) {
+            while (!thread.isTerminated()) {
+                try {
+                    var unused = thread.awaitTermination(1, TimeUnit.MINUTES);
+                } catch (InterruptedException e) {
+                    // Closing the database under a running task would crash the process.
+                    wasInterrupted = true;
+                }
+            }
+        }
+        if (wasInterrupted) Thread.currentThread().interrupt();
+    }
+}

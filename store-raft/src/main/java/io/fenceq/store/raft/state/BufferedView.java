@@ -1,0 +1,161 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One shard as of one commit: the buffered mutations before {@code endPosition}, over a database that holds none of the
+ * shard's later mutations.
+ *
+ * @param buffers the newest first
+ */
+record BufferedView(
+        int shard, LeaseRecord lease, long endPosition, List<MutationBuffer> buffers, RowDatabase database) {
+    private static final byte[] END_OF_SCANNED_KEYS = {(byte) Store.FIRST_UNSCANNED_KEY_BYTE};
+    /** Keeps a result within the limits of a store message, whatever the caller's {@code maxRows}. */
+    private static final int MAX_SCAN_ROW_COUNT = 1 << 20;
+
+    ReadResult getValues(List<byte[]> keys) throws RocksDBException {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        for (byte[] key : keys) values.add(getValue(key));
+        return new ReadResult.Values(lease.lastSequence(), values);
+    }
+
+    /** Calls {@code onManyTombstones} with the stored key range if the database holds a long run of tombstones in it. */
+    ReadResult scanRows(ReadOperation.Scan scan, RowCursor.TombstoneListener onManyTombstones) throws RocksDBException {
+        byte[] toKey =
+                Arrays.compareUnsigned(scan.toKey(), END_OF_SCANNED_KEYS) < 0 ? scan.toKey() : END_OF_SCANNED_KEYS;
+        List<ReadResult.Row> rows = new ArrayList<>();
+        if (Arrays.compareUnsigned(scan.fromKey(), toKey) >= 0)
+            return new ReadResult.Rows(lease.lastSequence(), rows, false);
+
+        PriorityQueue<RunCursor> runs = openRuns(scan.fromKey(), toKey);
+        int maxRows = Math.min(scan.maxRows(), MAX_SCAN_ROW_COUNT);
+        long maxBytes = Math.min(scan.maxBytes(), Store.MAX_REQUEST_BYTES);
+        long rowBytes = 0;
+        try (RowCursor stored = new RowCursor(
+                database,
+                RowFormat.encodeKey(shard, scan.fromKey()),
+                RowFormat.encodeKey(shard, toKey),
+                onManyTombstones)) {
+            while (rows.size() < maxRows && rowBytes < maxBytes) {
+                RunCursor run = runs.peek();
+                byte[] storedKey = stored.getKey();
+                byte[] key;
+                byte[] value;
+                if (run != null && (storedKey == null || Arrays.compareUnsigned(run.key, storedKey) <= 0)) {
+                    key = run.key;
+                    value = run.buffer.getValue(run.index, lease.shardTimeMillis());
+                    skipKey(runs, key);
+                    if (Arrays.equals(key, storedKey)) stored.moveToNext();
+                } else if (storedKey != null) {
+                    key = storedKey;
+                    value = RowFormat.decodeValue(stored.getStoredValue(), lease.shardTimeMillis());
+                    stored.moveToNext();
+                } else {
+                    return new ReadResult.Rows(lease.lastSequence(), rows, false);
+                }
+                if (value != null) {
+                    rows.add(new ReadResult.Row(key, value));
+                    rowBytes += (long) key.length + value.length;
+                }
+            }
+        }
+        return new ReadResult.Rows(lease.lastSequence(), rows, true);
+    }
+
+    private byte @Nullable [] getValue(byte[] key) throws RocksDBException {
+        for (MutationBuffer buffer : buffers) {
+            int index = buffer.findMutation(shard, key, 0, key.length, buffer.getLimit(endPosition));
+            if (index != MutationBuffer.NONE) return buffer.getValue(index, lease.shardTimeMillis());
+        }
+        return RowFormat.decodeValue(database.getStoredValue(RowFormat.encodeKey(shard, key)), lease.shardTimeMillis());
+    }
+
+    private PriorityQueue<RunCursor> openRuns(byte[] fromKey, byte[] toKey) {
+        PriorityQueue<RunCursor> runs = new PriorityQueue<>(RunCursor::compareByKeyAndAge);
+        int firstPrefix = shard << 8 | (fromKey.length == 0 ? 0 : Byte.toUnsignedInt(fromKey[0]));
+        // No key below a one-byte toKey starts with that byte.
+        int lastPrefix =
+                Math.max(firstPrefix, (shard << 8 | Byte.toUnsignedInt(toKey[0])) - (toKey.length == 1 ? 1 : 0));
+        for (int age = 0; age < buffers.size(); age++) {
+            MutationBuffer buffer = buffers.get(age);
+            int limit = buffer.getLimit(endPosition);
+            for (int[] run : buffer.getScanIndex().getRuns(firstPrefix, lastPrefix, limit)) {
+                RunCursor cursor = new RunCursor(buffer, age, limit, run, fromKey, toKey);
+                if (cursor.moveToNext()) runs.add(cursor);
+            }
+        }
+        return runs;
+    }
+
+    private static void skipKey(PriorityQueue<RunCursor> runs, byte[] key) {
+        while (!runs.isEmpty() && Arrays.equals(runs.element().key, key)) {
+            RunCursor run = runs.remove();
+            if (run.moveToNext()) runs.add(run);
+        }
+    }
+
+    /** Iterates the keys of one sorted run within a range, each with its last mutation below a limit. */
+    private static final class RunCursor {
+        final MutationBuffer buffer;
+        byte[] key = {};
+        int index;
+
+        private final int age;
+        private final int limit;
+        private final int[] run;
+        private final int endOffset;
+        private int offset;
+
+        RunCursor(MutationBuffer buffer, int age, int limit, int[] run, byte[] fromKey, byte[] toKey) {
+            this.buffer = buffer;
+            this.age = age;
+            this.limit = limit;
+            this.run = run;
+            offset = countKeysBelow(fromKey);
+            endOffset = countKeysBelow(toKey);
+        }
+
+        static int compareByKeyAndAge(RunCursor left, RunCursor right) {
+            int order = Arrays.compareUnsigned(left.key, right.key);
+            return order != 0 ? order : Integer.compare(left.age, right.age);
+        }
+
+        boolean moveToNext() {
+            while (offset < endOffset) {
+                int first = run[offset++];
+                if (first >= limit) continue;
+                int keyOffset = buffer.getKeyOffset(first);
+                key = Arrays.copyOfRange(buffer.getBytes(), keyOffset, keyOffset + buffer.getKeyLength(first));
+                index = buffer.isLastVersion(first, limit)
+                        ? first
+                        : buffer.findMutation(buffer.getShard(first), key, 0, key.length, limit);
+                return true;
+            }
+            return false;
+        }
+
+        private int countKeysBelow(byte[] bound) {
+            int low = 0;
+            int high = run.length;
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (buffer.compareKey(run[middle], bound, 0, bound.length) < 0) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.fenceq.store.raft.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+
+/** RocksDB's settings, and the owner of their native objects. journal/row-storage.md gives the measurements. */
+final class DatabaseOptions implements AutoCloseable {
+    private static final int FILTER_BITS_PER_KEY = 10;
+
+    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+    private final StorageResources resources;
+
+    DatabaseOptions(StorageResources resources) {
+        this.resources = resources;
+    }
+
+    DBOptions createDatabaseOptions(boolean isNew) {
+        return register(new DBOptions())
+                .setCreateIfMissing(isNew)
+                .setCreateMissingColumnFamilies(isNew)
+                // Without a write-ahead log, only this keeps the column families at one applied index.
+                .setAtomicFlush(true)
+                // The Raft log holds whatever is not flushed, so a stop is as quick as a crash and recovers like one.
+                .setAvoidFlushDuringShutdown(true)
+                // An I/O error stops the replica.
+                .setMaxBgErrorResumeCount(0)
+                .setWriteBufferManager(resources.getMemtableBudget())
+                // One thread writes, and the serial path inserts sorted keys fastest.
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxBackgroundJobs(4)
+                // Spreads the write-back of table files, which would otherwise delay the fsync of the Raft log.
+                .setBytesPerSync(1 << 20)
+                // Readers run on event loops, which must not delete files.
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setMaxLogFileSize(4 << 20)
+                .setKeepLogFileNum(4)
+                .setMaxManifestFileSize(16 << 20);
+    }
+
+    ColumnFamilyOptions createMetadataOptions() {
+        return createCommonOptions()
+                .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(resources.getCache()));
+    }
+
+    ColumnFamilyOptions createRowOptions(RowFamily family) {
+        BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setBlockCache(resources.getCache())
+                .setFilterPolicy(register(new BloomFilter(FILTER_BITS_PER_KEY)))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+        return createCommonOptions()
+                .setTableFormatConfig(table)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(0.02);
+    }
+
+    private ColumnFamilyOptions createCommonOptions() {
+        return register(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(resources.getBufferBytes())
+                .setMaxWriteBufferNumber(4);
+    }
+
+    private <T extends AbstractNativeReference> T register(T nativeObject) {
+        nativeObjects.add(nativeObject);
+        return nativeObject;
+    }
+
+    @Override
+    public void close() {
+        nativeObjects.forEach(AbstractNativeReference::close);
+    }
+}

@@ -1,0 +1,115 @@
+package io.fenceq.store.raft.state;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Deletes expired rows, which readers already ignore. It visits each column family of each shard in turn and examines
+ * the next rows after a cursor. It stays, at up to half of a core, while many of them have expired, and is otherwise
+ * nearly idle. Expired rows therefore take a bounded fraction of the disk.
+ */
+final class ExpirySweeper {
+    static final Duration IDLE_DELAY = Duration.ofMillis(100);
+
+    private static final int ROWS_PER_STEP = 1024;
+    private static final int MAX_VISITS_PER_STEP = 24;
+    private static final int BUSY_EXPIRED_COUNT = ROWS_PER_STEP / 8;
+    private static final int SKIP_LIMIT = 1 << 20;
+    private static final RowFamily[] FAMILIES = RowFamily.values();
+
+    private final RowDatabase database;
+    private final BackgroundTasks tasks;
+    private final Executor writerThread;
+    private final NavigableMap<Integer, Long> storedTimesByShard = new ConcurrentSkipListMap<>();
+    private final Map<Integer, byte[]> cursorsByRange = new HashMap<>();
+    private final LongAdder deletedCount = new LongAdder();
+    private int shard = -1;
+    private int familyIndex = FAMILIES.length - 1;
+    private boolean isBusy;
+
+    ExpirySweeper(RowDatabase database, BackgroundTasks tasks, Executor writerThread) {
+        this.database = database;
+        this.tasks = tasks;
+        this.writerThread = writerThread;
+    }
+
+    /** Rows expire against the shard time in the database. A newer one could be lost in a crash, unlike the delete. */
+    void onMetadataWritten(Metadata metadata) {
+        metadata.leasesByShard().forEach((index, lease) -> storedTimesByShard.put(index, lease.shardTimeMillis()));
+    }
+
+    long getDeletedCount() {
+        return deletedCount.sum();
+    }
+
+    /** Returns the delay before the next step. */
+    Duration sweepRows() throws RocksDBException {
+        if (storedTimesByShard.isEmpty()) return IDLE_DELAY;
+        long startNanos = System.nanoTime();
+        int rowCount = 0;
+        for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && rowCount < ROWS_PER_STEP; visitCount++) {
+            if (!isBusy) moveToNextRange();
+            rowCount += sweepRange();
+        }
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+        return isBusy ? elapsed : IDLE_DELAY.plus(elapsed.multipliedBy(10));
+    }
+
+    private void moveToNextRange() {
+        familyIndex = (familyIndex + 1) % FAMILIES.length;
+        if (familyIndex == 0) {
+            Integer nextShard = storedTimesByShard.higherKey(shard);
+            shard = nextShard != null ? nextShard : storedTimesByShard.firstKey();
+        }
+    }
+
+    /** Returns the number of examined rows. */
+    private int sweepRange() throws RocksDBException {
+        int range = shard * FAMILIES.length + familyIndex;
+        long shardTimeMillis = storedTimesByShard.getOrDefault(shard, 0L);
+        byte[] cursor = cursorsByRange.remove(range);
+        byte[] fromKey = cursor != null ? cursor : RowFormat.encodeKey(shard);
+        byte[] toKey = RowFormat.encodeUpperBound(shard, (byte) 0xff);
+        byte[] valueHeader = new byte[RowFormat.MAX_VALUE_HEADER_BYTES];
+        List<byte[]> expiredKeys = new ArrayList<>();
+        int rowCount = 0;
+        try (RangeIterator rows = new RangeIterator(database, FAMILIES[familyIndex], fromKey, toKey, SKIP_LIMIT)) {
+            for (; rows.hasRow(); rows.moveToNext(), rowCount++) {
+                if (rowCount == ROWS_PER_STEP) {
+                    cursorsByRange.put(range, rows.getStoredKey());
+                    break;
+                }
+                rows.copyStoredValue(valueHeader);
+                if (RowFormat.isExpired(valueHeader, shardTimeMillis)) expiredKeys.add(rows.getStoredKey());
+            }
+        }
+        isBusy = expiredKeys.size() >= BUSY_EXPIRED_COUNT;
+        if (!expiredKeys.isEmpty())
+            tasks.runTask(writerThread, () -> deleteRows(expiredKeys, shardTimeMillis))
+                    .join();
+        return rowCount;
+    }
+
+    /** Runs on the writer thread, and checks each row again, because that thread may have replaced it. */
+    private void deleteRows(List<byte[]> storedKeys, long shardTimeMillis) throws RocksDBException {
+        try (WriteBatch batch = new WriteBatch()) {
+            for (byte[] key : storedKeys) {
+                byte[] value = database.getStoredValue(key);
+                if (value != null && RowFormat.isExpired(value, shardTimeMillis)) {
+                    batch.delete(database.getHandle(RowFormat.getFamily(key)), key);
+                }
+            }
+            database.writeBatch(batch);
+            deletedCount.add(batch.count());
+        }
+    }
+}

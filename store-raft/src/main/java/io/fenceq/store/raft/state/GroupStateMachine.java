@@ -1,0 +1,164 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** The state machine of one store group. A command is a write request in the encoding of {@link WriteCodec}. */
+public final class GroupStateMachine implements ReplicatedStateMachine<List<WriteResult>>, AutoCloseable {
+    private final StateDirectory directory;
+    private final StorageResources resources;
+    /** Threads other than the apply thread hold the read lock while they use {@link #state}. */
+    private final ReadWriteLock stateLock = new ReentrantReadWriteLock();
+
+    private volatile @Nullable GroupState state;
+    private volatile long appliedIndex;
+    private volatile Runnable appliedListener = () -> {};
+
+    private GroupStateMachine(Path directory, StorageResources resources) {
+        this.directory = new StateDirectory(directory);
+        this.resources = resources;
+    }
+
+    /** Opens the state in {@code directory}, or creates an empty one. */
+    public static GroupStateMachine open(Path directory, StorageResources resources) throws IOException {
+        GroupStateMachine stateMachine = new GroupStateMachine(directory, resources);
+        stateMachine.openState();
+        return stateMachine;
+    }
+
+    /** Runs {@code listener} on the apply thread after each entry and each restore, when a waiting read may succeed. */
+    public void setAppliedListener(Runnable listener) {
+        appliedListener = listener;
+    }
+
+    /**
+     * Reads on the calling thread, which may be any thread and may wait for the disk. Returns null if this replica has not
+     * applied the operation's {@code minSequence}, or is restoring a checkpoint.
+     *
+     * @throws IllegalStateException after a storage failure or {@link #close}
+     */
+    public @Nullable ReadResult read(ReadOperation operation) {
+        if (!stateLock.readLock().tryLock()) return null;
+        try {
+            return getState().read(operation);
+        } finally {
+            stateLock.readLock().unlock();
+        }
+    }
+
+    /** Returns counters (named {@code *_total}) and gauges, or nothing during a restore. Any thread may call it. */
+    public Map<String, Long> getStatistics() {
+        if (!stateLock.readLock().tryLock()) return Map.of();
+        try {
+            return getState().getStatistics();
+        } finally {
+            stateLock.readLock().unlock();
+        }
+    }
+
+    @Override
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public List<WriteResult> applyCommand(ByteBuffer command) {
+        GroupState target = getState();
+        List<WriteOperation> operations = WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command));
+        List<WriteResult> results = new ArrayList<>(operations.size());
+        for (WriteOperation operation : operations) results.add(target.applyOperation(operation));
+        return results;
+    }
+
+    @Override
+    public void finishEntry(long index) {
+        getState().finishEntry(index);
+        appliedIndex = index;
+        appliedListener.run();
+    }
+
+    @Override
+    public CompletableFuture<Void> flushState() {
+        return getState().flushState();
+    }
+
+    /** Reads the whole state on a background thread. */
+    @Override
+    public CompletableFuture<Long> computeChecksum() {
+        return getState().computeChecksum();
+    }
+
+    @Override
+    public void saveCheckpoint(Path checkpointDirectory) throws IOException {
+        stateLock.readLock().lock();
+        try {
+            getState().saveCheckpoint(checkpointDirectory);
+            StateDirectory.writeFormat(checkpointDirectory);
+        } finally {
+            stateLock.readLock().unlock();
+        }
+    }
+
+    /** {@code checkpointDirectory} must be on the same file system as the state. */
+    @Override
+    public void restoreCheckpoint(Path checkpointDirectory) throws IOException {
+        getState().waitForPendingResults();
+        stateLock.writeLock().lock();
+        try {
+            directory.installCheckpoint(checkpointDirectory);
+            close();
+            openState();
+        } finally {
+            stateLock.writeLock().unlock();
+        }
+        appliedListener.run();
+    }
+
+    /** Discards what is not flushed, which the log restores. The apply thread must have stopped. */
+    @Override
+    public void close() {
+        stateLock.writeLock().lock();
+        try {
+            GroupState closed = state;
+            state = null;
+            if (closed != null) closed.close();
+        } finally {
+            stateLock.writeLock().unlock();
+        }
+    }
+
+    private void openState() throws IOException {
+        RowDatabase database = null;
+        try {
+            database = directory.openDatabase(resources);
+            GroupState opened = new GroupState(database, resources);
+            appliedIndex = opened.getAppliedIndex();
+            state = opened;
+        } catch (RocksDBException e) {
+            if (database != null) database.close();
+            throw new IOException("cannot open the state: " + e.getMessage(), e);
+        }
+    }
+
+    private GroupState getState() {
+        GroupState open = state;
+        if (open == null) throw new IllegalStateException("the state machine is closed");
+        return open;
+    }
+}

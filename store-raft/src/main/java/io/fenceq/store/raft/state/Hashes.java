@@ -1,0 +1,31 @@
+package io.fenceq.store.raft.state;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** A 64-bit non-cryptographic hash of an array range that allocates nothing. State checksums depend on its values. */
+final class Hashes {
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+    private Hashes() {}
+
+    static long hashBytes(long seed, byte[] bytes, int offset, int length) {
+        long hash = mixBits(seed) + length;
+        int endOffset = offset + length;
+        long lastWord = 0;
+        if (length < Long.BYTES) {
+            for (int i = offset; i < endOffset; i++) lastWord = lastWord << 8 | Byte.toUnsignedLong(bytes[i]);
+        } else {
+            for (int i = offset; i < endOffset - Long.BYTES; i += Long.BYTES)
+                hash = mixBits(mixBits(hash) ^ (long) LONG.get(bytes, i));
+            lastWord = (long) LONG.get(bytes, endOffset - Long.BYTES);
+        }
+        return mixBits(mixBits(hash) ^ lastWord);
+    }
+
+    private static long mixBits(long value) {
+        return value * MULTIPLIER ^ Math.multiplyHigh(value, MULTIPLIER);
+    }
+}

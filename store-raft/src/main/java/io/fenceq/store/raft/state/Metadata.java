@@ -1,0 +1,56 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+
+/** The applied index and lease records, which are written in the same batch as the rows that they describe. */
+record Metadata(long appliedIndex, Map<Integer, LeaseRecord> leasesByShard) {
+    private static final byte[] APPLIED_INDEX_KEY = {};
+
+    /** Reads all of the metadata, with the leases in shard order. */
+    static Metadata readFrom(RocksDB rocksDb, ReadOptions options) throws RocksDBException {
+        long appliedIndex = 0;
+        Map<Integer, LeaseRecord> leases = new TreeMap<>();
+        try (RocksIterator iterator = rocksDb.newIterator(options)) {
+            for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+                ByteBuf value = Unpooled.wrappedBuffer(iterator.value());
+                byte[] key = iterator.key();
+                if (key.length == APPLIED_INDEX_KEY.length) {
+                    appliedIndex = value.readLong();
+                } else {
+                    leases.put(RowFormat.decodeShard(key), WriteCodec.decodeLease(value));
+                }
+            }
+            iterator.status();
+        }
+        return new Metadata(appliedIndex, leases);
+    }
+
+    static byte[] encodeLease(LeaseRecord lease) {
+        ByteBuf output = Unpooled.wrappedBuffer(new byte[64 + ByteBufUtil.utf8MaxBytes(lease.ownerName())])
+                .clear();
+        WriteCodec.encodeLease(lease, output);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /** Leaves the stored leases of other shards unchanged. */
+    void writeTo(WriteBatch batch) throws RocksDBException {
+        batch.put(
+                APPLIED_INDEX_KEY,
+                ByteBuffer.allocate(Long.BYTES).putLong(appliedIndex).array());
+        for (Map.Entry<Integer, LeaseRecord> lease : leasesByShard.entrySet()) {
+            batch.put(RowFormat.encodeKey(lease.getKey()), encodeLease(lease.getValue()));
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.MutationReader;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent mutations of a group, in apply order, with a hash index from each key to its versions. It consists of three
+ * reused primitive arrays, so the garbage collector has nothing to trace or copy.
+ *
+ * <p>The apply thread appends, and other threads read without locks. A mutation has an index within this buffer, and a
+ * position among all mutations since the state was opened. A reader passes a limit that the apply thread has published,
+ * and sees exactly the mutations whose index is below it.
+ */
+final class MutationBuffer {
+    static final int NONE = -1;
+
+    private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final int EXPECTED_MUTATION_BYTES = 64;
+    private static final int MIN_MUTATION_BYTES = 3;
+
+    // The fields of one mutation in `fields`.
+    private static final int OFFSET = 0;
+    private static final int PREVIOUS_VERSION = 1;
+    private static final int NEXT_VERSION = 2;
+    private static final int SHARD_AND_FIRST_KEY_BYTE = 3;
+    private static final int FIELD_COUNT = 4;
+
+    private final long hashSeed = ThreadLocalRandom.current().nextLong();
+    private final byte[] bytes;
+    private final int[] fields;
+    /** Open addressing, at most half full. A slot is 0, or the key's hash (high half) and its last index + 1. */
+    private final long[] slots;
+
+    private ScanIndex scanIndex = new ScanIndex(this);
+    private long firstPosition;
+    private int byteCount;
+    private int mutationCount;
+
+    MutationBuffer(int byteCapacity) {
+        this(byteCapacity, byteCapacity / EXPECTED_MUTATION_BYTES);
+    }
+
+    private MutationBuffer(int byteCapacity, int mutationCapacity) {
+        bytes = new byte[byteCapacity];
+        fields = new int[FIELD_COUNT * mutationCapacity];
+        slots = new long[2 * mutationCapacity];
+    }
+
+    /** Returns an empty buffer of {@code byteCapacity}: this one unless it has grown. No reader may still use it. */
+    MutationBuffer recycle(int byteCapacity) {
+        if (bytes.length != byteCapacity || getMutationCapacity() != byteCapacity / EXPECTED_MUTATION_BYTES) {
+            return new MutationBuffer(byteCapacity);
+        }
+        Arrays.fill(slots, 0);
+        scanIndex = new ScanIndex(this);
+        byteCount = 0;
+        mutationCount = 0;
+        return this;
+    }
+
+    void setFirstPosition(long position) {
+        firstPosition = position;
+    }
+
+    long getEndPosition() {
+        return firstPosition + mutationCount;
+    }
+
+    int getMutationCount() {
+        return mutationCount;
+    }
+
+    /** Leaves 1/8 of the capacity for the last log entry, because a buffer can end only between entries. */
+    boolean isNearlyFull() {
+        return byteCount > bytes.length / 8 * 7 || mutationCount > getMutationCapacity() / 8 * 7;
+    }
+
+    /** Returns this buffer if {@code encoded} fits, and otherwise a larger copy. */
+    MutationBuffer ensureCapacity(byte[] encoded) {
+        int requiredBytes = Math.addExact(byteCount, encoded.length);
+        if (requiredBytes <= bytes.length
+                && mutationCount + encoded.length / MIN_MUTATION_BYTES <= getMutationCapacity()) {
+            return this;
+        }
+        int requiredCount = mutationCount;
+        for (MutationReader reader = new MutationReader(encoded, 0, encoded.length); reader.readNext(); )
+            requiredCount++;
+        if (requiredBytes <= bytes.length && requiredCount <= getMutationCapacity()) return this;
+
+        MutationBuffer copy = new MutationBuffer(
+                growCapacity(bytes.length, requiredBytes), growCapacity(getMutationCapacity(), requiredCount));
+        copy.firstPosition = firstPosition;
+        copy.byteCount = byteCount;
+        System.arraycopy(bytes, 0, copy.bytes, 0, byteCount);
+        for (int index = 0; index < mutationCount; index++) copy.indexMutation(getShard(index), getOffset(index));
+        return copy;
+    }
+
+    /** Appends encoded mutations, for which {@link #ensureCapacity} has returned this buffer. */
+    void appendMutations(int shard, byte[] encoded) {
+        System.arraycopy(encoded, 0, bytes, byteCount, encoded.length);
+        MutationReader reader = new MutationReader(bytes, byteCount, encoded.length);
+        byteCount += encoded.length;
+        for (int offset = reader.getPosition(); reader.readNext(); offset = reader.getPosition()) {
+            indexMutation(shard, offset);
+        }
+    }
+
+    /** Converts a published end position into a limit. A position after this buffer's end includes all of it. */
+    int getLimit(long endPosition) {
+        // mutationCount only grows, and reached endPosition or its final value before endPosition was published.
+        return (int) Math.max(0, Math.min(endPosition - firstPosition, mutationCount));
+    }
+
+    /** Returns the index of the key's last mutation below {@code limit}, or {@link #NONE}. */
+    int findMutation(int shard, byte[] key, int keyOffset, int keyLength, int limit) {
+        if (limit == 0) return NONE;
+        int hash = hashKey(shard, key, keyOffset, keyLength);
+        for (int slot = getFirstSlot(hash); ; slot = getNextSlot(slot)) {
+            long content = (long) SLOT.getAcquire(slots, slot);
+            if (content == 0) return NONE;
+            if (isMatch(content, hash, shard, key, keyOffset, keyLength)) {
+                int index = (int) content - 1;
+                while (index >= limit) index = getPreviousVersion(index);
+                return index;
+            }
+        }
+    }
+
+    /** Returns the value that a mutation leaves, or null for a delete or an expired put. */
+    byte @Nullable [] getValue(int index, long shardTimeMillis) {
+        if (isDelete(index)) return null;
+        MutationReader put = readMutation(index);
+        if (LeaseRules.isExpired(put.getExpiresAtMillis(), shardTimeMillis)) return null;
+        return Arrays.copyOfRange(bytes, put.getValueOffset(), put.getValueOffset() + put.getValueLength());
+    }
+
+    MutationReader readMutation(int index) {
+        MutationReader reader = new MutationReader(bytes, getOffset(index), bytes.length - getOffset(index));
+        reader.readNext();
+        return reader;
+    }
+
+    /** Returns whether no later mutation below {@code limit} has the same key. */
+    boolean isLastVersion(int index, int limit) {
+        // The apply thread may be setting this field, but only from NONE to an index that is not below the limit.
+        int next = fields[FIELD_COUNT * index + NEXT_VERSION];
+        return next == NONE || next >= limit;
+    }
+
+    int getPreviousVersion(int index) {
+        return fields[FIELD_COUNT * index + PREVIOUS_VERSION];
+    }
+
+    boolean isDelete(int index) {
+        return MutationReader.isDeleteAt(bytes, getOffset(index));
+    }
+
+    int getShard(int index) {
+        return getPrefix(index) >>> 8;
+    }
+
+    /** Returns {@code shard << 8 | firstKeyByte}, which orders like the first bytes of the stored key. */
+    int getPrefix(int index) {
+        return fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE];
+    }
+
+    /** Returns the array that key and value offsets refer to. */
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    int getKeyOffset(int index) {
+        return MutationReader.getKeyOffsetAt(getOffset(index));
+    }
+
+    int getKeyLength(int index) {
+        return MutationReader.getKeyLengthAt(bytes, getOffset(index));
+    }
+
+    int compareKey(int index, byte[] key, int keyOffset, int keyLength) {
+        int offset = getKeyOffset(index);
+        return Arrays.compareUnsigned(
+                bytes, offset, offset + getKeyLength(index), key, keyOffset, keyOffset + keyLength);
+    }
+
+    ScanIndex getScanIndex() {
+        return scanIndex;
+    }
+
+    private void indexMutation(int shard, int offset) {
+        int keyOffset = MutationReader.getKeyOffsetAt(offset);
+        int keyLength = MutationReader.getKeyLengthAt(bytes, offset);
+        int hash = hashKey(shard, bytes, keyOffset, keyLength);
+        int slot = getFirstSlot(hash);
+        while (slots[slot] != 0 && !isMatch(slots[slot], hash, shard, bytes, keyOffset, keyLength))
+            slot = getNextSlot(slot);
+
+        int index = mutationCount++;
+        int previous = (int) slots[slot] - 1;
+        fields[FIELD_COUNT * index + OFFSET] = offset;
+        fields[FIELD_COUNT * index + PREVIOUS_VERSION] = previous;
+        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
+        fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] = shard << 8 | Byte.toUnsignedInt(bytes[keyOffset]);
+        if (previous != NONE) fields[FIELD_COUNT * previous + NEXT_VERSION] = index;
+        SLOT.setRelease(slots, slot, (long) hash << 32 | (index + 1));
+    }
+
+    private boolean isMatch(long slotContent, int hash, int shard, byte[] key, int keyOffset, int keyLength) {
+        int index = (int) slotContent - 1;
+        return (int) (slotContent >>> 32) == hash
+                && getShard(index) == shard
+                && compareKey(index, key, keyOffset, keyLength) == 0;
+    }
+
+    private int hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
+        return (int) Hashes.hashBytes(hashSeed + shard, key, keyOffset, keyLength);
+    }
+
+    private int getFirstSlot(int hash) {
+        return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> 32);
+    }
+
+    private int getNextSlot(int slot) {
+        return slot + 1 == slots.length ? 0 : slot + 1;
+    }
+
+    private int getOffset(int index) {
+        return fields[FIELD_COUNT * index + OFFSET];
+    }
+
+    private int getMutationCapacity() {
+        return fields.length / FIELD_COUNT;
+    }
+
+    private static int growCapacity(int capacity, int required) {
+        return required <= capacity ? capacity : Math.addExact(required, capacity / 4);
+    }
+}

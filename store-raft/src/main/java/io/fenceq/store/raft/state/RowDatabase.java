@@ -1,0 +1,124 @@
+package io.fenceq.store.raft.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB instance of a group: one column family per {@link RowFamily}, and the default one for {@link Metadata}. */
+final class RowDatabase implements AutoCloseable {
+    private static final Map<String, String> PROPERTIES_BY_STATISTIC = Map.of(
+            "table_file_bytes", "rocksdb.live-sst-files-size",
+            "memtable_bytes", "rocksdb.cur-size-all-mem-tables",
+            "pending_compaction_bytes", "rocksdb.estimate-pending-compaction-bytes",
+            "estimated_rows", "rocksdb.estimate-num-keys");
+
+    private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
+    private final DatabaseOptions options;
+    private final RocksDB rocksDb;
+    private final List<ColumnFamilyHandle> allHandles = new ArrayList<>();
+    private final Map<RowFamily, ColumnFamilyHandle> handlesByFamily = new EnumMap<>(RowFamily.class);
+
+    RowDatabase(Path directory, StorageResources resources, boolean isNew) throws RocksDBException {
+        options = new DatabaseOptions(resources);
+        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+        descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createMetadataOptions()));
+        for (RowFamily family : RowFamily.values()) {
+            byte[] name = family.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
+            descriptors.add(new ColumnFamilyDescriptor(name, options.createRowOptions(family)));
+        }
+        try {
+            rocksDb = RocksDB.open(options.createDatabaseOptions(isNew), directory.toString(), descriptors, allHandles);
+        } catch (RocksDBException e) {
+            options.close();
+            throw e;
+        }
+        for (RowFamily family : RowFamily.values())
+            handlesByFamily.put(family, allHandles.get(handlesByFamily.size() + 1));
+    }
+
+    RocksDB getRocksDb() {
+        return rocksDb;
+    }
+
+    ColumnFamilyHandle getHandle(RowFamily family) {
+        return Objects.requireNonNull(handlesByFamily.get(family));
+    }
+
+    byte @Nullable [] getStoredValue(byte[] storedKey) throws RocksDBException {
+        // Not multiGetAsList, which reports a row in a corrupt or unreadable block as absent.
+        return rocksDb.get(getHandle(RowFormat.getFamily(storedKey)), storedKey);
+    }
+
+    /** Applies {@code batch} atomically. It is durable after the next flush. */
+    void writeBatch(WriteBatch batch) throws RocksDBException {
+        try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+            rocksDb.write(writeOptions, batch);
+        }
+    }
+
+    /** Returns when every batch written before the call is durable. */
+    void flushMemtables() throws RocksDBException {
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            rocksDb.flush(flushOptions, allHandles);
+        }
+    }
+
+    void saveCheckpoint(Path directory) throws IOException {
+        try (Checkpoint checkpoint = Checkpoint.create(rocksDb)) {
+            checkpoint.createCheckpoint(directory.toString());
+        } catch (RocksDBException e) {
+            throw new IOException("cannot save a checkpoint in " + directory + ": " + e.getMessage(), e);
+        }
+    }
+
+    Snapshot takeSnapshot() {
+        Snapshot snapshot = rocksDb.getSnapshot();
+        snapshots.add(snapshot);
+        return snapshot;
+    }
+
+    void releaseSnapshot(Snapshot snapshot) {
+        snapshots.remove(snapshot);
+        rocksDb.releaseSnapshot(snapshot);
+    }
+
+    Map<String, Long> getStatistics() {
+        Map<String, Long> statistics = new TreeMap<>();
+        try {
+            for (Map.Entry<String, String> property : PROPERTIES_BY_STATISTIC.entrySet()) {
+                statistics.put(property.getKey(), rocksDb.getAggregatedLongProperty(property.getValue()));
+            }
+        } catch (RocksDBException e) {
+            throw new IllegalStateException("cannot read RocksDB's properties", e);
+        }
+        return statistics;
+    }
+
+    @Override
+    public void close() {
+        snapshots.forEach(rocksDb::releaseSnapshot);
+        allHandles.forEach(ColumnFamilyHandle::close);
+        rocksDb.close();
+        options.close();
+    }
+}

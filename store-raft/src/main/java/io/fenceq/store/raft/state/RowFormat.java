@@ -1,0 +1,71 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a row is stored in RocksDB. The stored key is the shard (2 bytes) and the key. The stored value is a flag (1
+ * byte), the expiry time (8 bytes) if the flag is 1, and the value. Numbers are big-endian.
+ */
+final class RowFormat {
+    static final int SHARD_BYTES = Short.BYTES;
+    static final int MAX_VALUE_HEADER_BYTES = 1 + Long.BYTES;
+
+    private RowFormat() {}
+
+    static byte[] encodeKey(int shard, byte... key) {
+        return encodeKey(shard, key, 0, key.length);
+    }
+
+    static byte[] encodeKey(int shard, byte[] source, int keyOffset, int keyLength) {
+        byte[] storedKey = new byte[SHARD_BYTES + keyLength];
+        storedKey[0] = (byte) (shard >> 8);
+        storedKey[1] = (byte) shard;
+        System.arraycopy(source, keyOffset, storedKey, SHARD_BYTES, keyLength);
+        return storedKey;
+    }
+
+    /** Returns a stored key above every stored key of {@code shard} that starts with {@code firstKeyByte} or less. */
+    static byte[] encodeUpperBound(int shard, byte firstKeyByte) {
+        byte[] key = new byte[Mutations.MAX_KEY_BYTES + 1];
+        Arrays.fill(key, (byte) 0xff);
+        key[0] = firstKeyByte;
+        return encodeKey(shard, key);
+    }
+
+    static int decodeShard(byte[] storedKey) {
+        return Byte.toUnsignedInt(storedKey[0]) << 8 | Byte.toUnsignedInt(storedKey[1]);
+    }
+
+    static byte[] decodeKey(byte[] storedKey) {
+        return Arrays.copyOfRange(storedKey, SHARD_BYTES, storedKey.length);
+    }
+
+    static RowFamily getFamily(byte[] storedKey) {
+        return RowFamily.forFirstKeyByte(storedKey[SHARD_BYTES]);
+    }
+
+    static byte[] encodeValue(byte[] source, int valueOffset, int valueLength, long expiresAtMillis) {
+        ByteBuffer output = expiresAtMillis == Mutations.NEVER_EXPIRES
+                ? ByteBuffer.allocate(1 + valueLength).put((byte) 0)
+                : ByteBuffer.allocate(MAX_VALUE_HEADER_BYTES + valueLength)
+                        .put((byte) 1)
+                        .putLong(expiresAtMillis);
+        return output.put(source, valueOffset, valueLength).array();
+    }
+
+    /** Reads only the first {@link #MAX_VALUE_HEADER_BYTES} bytes of {@code storedValue}. */
+    static boolean isExpired(byte[] storedValue, long shardTimeMillis) {
+        return storedValue[0] != 0
+                && LeaseRules.isExpired(ByteBuffer.wrap(storedValue).getLong(1), shardTimeMillis);
+    }
+
+    /** Returns null if the row is absent or expired. */
+    static byte @Nullable [] decodeValue(byte @Nullable [] storedValue, long shardTimeMillis) {
+        if (storedValue == null || isExpired(storedValue, shardTimeMillis)) return null;
+        return Arrays.copyOfRange(storedValue, storedValue[0] == 0 ? 1 : MAX_VALUE_HEADER_BYTES, storedValue.length);
+    }
+}

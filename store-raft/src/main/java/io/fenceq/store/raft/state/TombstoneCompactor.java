@@ -1,0 +1,98 @@
+package io.fenceq.store.raft.state;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Compacts tombstones away where they cost something: in a range that slowed a scan, and in a column family that is
+ * mostly deleted rows. RocksDB's own compactions start only when data is written, so they leave a drained backlog on disk.
+ */
+final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoCloseable {
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private static final int MAX_QUEUED_RANGES = 16;
+    /** Limits these compactions to a third of the time. */
+    private static final int DELAY_PER_COMPACTION_TIME = 2;
+
+    private final RowDatabase database;
+    private final long minReclaimedBytes;
+    private final BlockingQueue<KeyRange> slowRanges = new ArrayBlockingQueue<>(MAX_QUEUED_RANGES);
+    private final CompactRangeOptions options = new CompactRangeOptions().setExclusiveManualCompaction(false);
+    private final LongAdder compactionCount = new LongAdder();
+
+    TombstoneCompactor(RowDatabase database, long minReclaimedBytes) {
+        this.database = database;
+        this.minReclaimedBytes = minReclaimedBytes;
+    }
+
+    @Override
+    public void onManyTombstones(byte[] fromKey, byte[] toKey) {
+        // A dropped range is reported again by its next scan.
+        var unused = slowRanges.offer(new KeyRange(fromKey, toKey));
+    }
+
+    long getCompactionCount() {
+        return compactionCount.sum();
+    }
+
+    /** Returns the delay before the next step. */
+    Duration compactTombstones() throws RocksDBException {
+        long startNanos = System.nanoTime();
+        KeyRange range = slowRanges.poll();
+        if (range != null && hasManyTombstones(range)) compactRange(RowFamily.SCANNED, range.fromKey(), range.toKey());
+        for (RowFamily family : RowFamily.values()) {
+            if (isMostlyDeleted(family)) compactRange(family, null, null);
+        }
+        return CHECK_INTERVAL.plusNanos(DELAY_PER_COMPACTION_TIME * (System.nanoTime() - startNanos));
+    }
+
+    /** Makes a running compaction fail soon. */
+    void cancelCompactions() {
+        options.setCanceled(true);
+    }
+
+    private boolean hasManyTombstones(KeyRange range) throws RocksDBException {
+        try (RangeIterator rows = new RangeIterator(
+                database, RowFamily.SCANNED, range.fromKey(), range.toKey(), RowCursor.TOMBSTONE_REPORT_COUNT)) {
+            return !rows.hasRow() && rows.hasReachedSkipLimit();
+        }
+    }
+
+    /** With a tombstone for at least every second row, a full compaction rewrites at most one row per tombstone. */
+    private boolean isMostlyDeleted(RowFamily family) throws RocksDBException {
+        ColumnFamilyHandle handle = database.getHandle(family);
+        if (database.getRocksDb().getLongProperty(handle, "rocksdb.live-sst-files-size") < minReclaimedBytes)
+            return false;
+        long entryCount = 0;
+        long tombstoneCount = 0;
+        for (LiveFileMetaData file : database.getRocksDb().getLiveFilesMetaData()) {
+            if (Arrays.equals(file.columnFamilyName(), handle.getName())) {
+                entryCount += file.numEntries();
+                tombstoneCount += file.numDeletions();
+            }
+        }
+        return tombstoneCount > 0 && 3 * tombstoneCount >= entryCount;
+    }
+
+    private void compactRange(RowFamily family, byte @Nullable [] fromKey, byte @Nullable [] toKey)
+            throws RocksDBException {
+        database.getRocksDb().compactRange(database.getHandle(family), fromKey, toKey, options);
+        compactionCount.increment();
+    }
+
+    @Override
+    public void close() {
+        options.close();
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // Ranges are never compared.
+    private record KeyRange(byte[] fromKey, byte[] toKey) {}
+}

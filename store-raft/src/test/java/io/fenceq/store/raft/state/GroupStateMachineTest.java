@@ -1,0 +1,293 @@
+package io.fenceq.store.raft.state;
+
+import static io.fenceq.store.Mutations.NEVER_EXPIRES;
+import static io.fenceq.store.raft.state.TestReplica.LARGE_BUDGET_BYTES;
+import static io.fenceq.store.raft.state.TestReplica.SHARD;
+import static io.fenceq.store.raft.state.TestReplica.SMALL_BUDGET_BYTES;
+import static io.fenceq.store.testing.BlockingStore.retryUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class GroupStateMachineTest {
+    private static final int SCANNED = 0x01;
+    private static final int UNSCANNED = 0x81;
+    private static final int RETAINED = 0xC1;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reportsUnappliedMinSequenceAndNotifiesListener() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
+            ReadOperation read = new ReadOperation.Get(SHARD, 1, 2, List.of());
+            replica.commitMutations(0, mutations -> {});
+            assertNull(replica.getMachine().read(read));
+
+            CompletableFuture<ReadResult> result = new CompletableFuture<>();
+            replica.getMachine()
+                    .setAppliedListener(
+                            () -> result.complete(replica.getMachine().read(read)));
+            replica.commitMutations(0, mutations -> {});
+            assertEquals(new ReadResult.Values(2, List.of()), result.getNow(null));
+        }
+    }
+
+    /** The counts make the writer check the keys by lookup, by range, and by lookup after a range with too many rows. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "500, 10", "20, 1000"})
+    void writesTombstonesOnlyForStoredRows(int transientCount, int storedCount) throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            for (int kind : List.of(SCANNED, UNSCANNED, RETAINED))
+                putRows(replica, kind, 0, storedCount, NEVER_EXPIRES);
+            replica.flushState();
+            for (int kind : List.of(SCANNED, UNSCANNED, RETAINED)) {
+                // The first of these rows is also stored.
+                putRows(replica, kind, storedCount - 1, storedCount + transientCount, NEVER_EXPIRES);
+                deleteRows(replica, kind, storedCount - 1, storedCount + transientCount);
+            }
+            replica.flushState();
+            assertEquals(3L * storedCount, replica.getStatistic("written_rows_total"));
+            assertEquals(3, replica.getStatistic("written_tombstones_total"));
+
+            replica.restart();
+            for (int kind : List.of(SCANNED, UNSCANNED, RETAINED)) assertNull(getValue(replica, kind, storedCount - 1));
+        }
+    }
+
+    @Test
+    void servesEachConcurrentReadFromOneSequence() throws IOException {
+        AtomicBoolean isWriting = new AtomicBoolean(true);
+        AtomicInteger readCount = new AtomicInteger();
+        try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
+            Runnable readLoop = () -> {
+                while (isWriting.get()) {
+                    checkRotatingRows(replica);
+                    readCount.incrementAndGet();
+                }
+            };
+            List<CompletableFuture<Void>> readers = Stream.generate(
+                            () -> CompletableFuture.runAsync(readLoop, task -> new Thread(task).start()))
+                    .limit(2)
+                    .toList();
+            try {
+                for (int sequence = 1; sequence < 20_000 || readCount.get() < 500; sequence++) {
+                    if (readers.stream().anyMatch(CompletableFuture::isDone)) break;
+                    commitRotatingRow(replica, sequence);
+                }
+            } finally {
+                isWriting.set(false);
+                readers.forEach(CompletableFuture::join);
+            }
+        }
+    }
+
+    @Test
+    void computesChecksumOfItsOwnIndexThatDependsOnEveryField() throws IOException {
+        try (TestReplica replica = new TestReplica(directory.resolve("base"), SMALL_BUDGET_BYTES)) {
+            replica.commitMutations(5, mutations -> mutations.put(createKey(RETAINED, 1), new byte[1], 9));
+            CompletableFuture<Long> checksum = replica.getMachine().computeChecksum();
+            putRows(replica, RETAINED, 0, 5000, NEVER_EXPIRES);
+
+            assertEquals(checksum.join(), computeChecksumOfRow(5, 1, new byte[1], 9));
+            assertNotEquals(checksum.join(), computeChecksumOfRow(6, 1, new byte[1], 9));
+            assertNotEquals(checksum.join(), computeChecksumOfRow(5, 2, new byte[1], 9));
+            assertNotEquals(checksum.join(), computeChecksumOfRow(5, 1, new byte[2], 9));
+            assertNotEquals(checksum.join(), computeChecksumOfRow(5, 1, new byte[1], 10));
+            assertEquals(computeChecksumOfRow(5, 1, new byte[1], 5), computeChecksumOfRow(5, 2, new byte[2], 4));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SCANNED, RETAINED})
+    void removesExpiredRowsFromDiskAndKeepsReplacedRow(int kind) throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            putRows(replica, kind, 0, 20_000, 100);
+            replica.flushState();
+            long fullBytes = replica.getStatistic("table_file_bytes");
+            putRows(replica, kind, 7, 8, 101);
+            replica.commitMutations(100, mutations -> {});
+            replica.flushState();
+
+            retryUntil(() -> replica.getStatistic("swept_rows_total"), count -> count == 19_999);
+            replica.flushState();
+            retryUntil(() -> replica.getStatistic("table_file_bytes"), bytes -> bytes < fullBytes / 10);
+            replica.restart();
+            assertNotNull(getValue(replica, kind, 7));
+        }
+    }
+
+    @Test
+    void returnsDiskSpaceAfterDrain() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            putRows(replica, SCANNED, 0, 50_000, NEVER_EXPIRES);
+            replica.flushState();
+            long fullBytes = replica.getStatistic("table_file_bytes");
+            deleteRows(replica, SCANNED, 0, 50_000);
+            replica.flushState();
+            retryUntil(() -> replica.getStatistic("table_file_bytes"), bytes -> bytes < fullBytes / 10);
+        }
+    }
+
+    @Test
+    void scansPastLongRunOfTombstonesAndThenCompactsIt() throws IOException {
+        int deletedCount = RowCursor.TOMBSTONE_REPORT_COUNT + 10;
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            putRows(replica, SCANNED, 0, 4 * deletedCount, NEVER_EXPIRES);
+            replica.flushState();
+            long fullBytes = replica.getStatistic("table_file_bytes");
+            deleteRows(replica, SCANNED, 1, deletedCount);
+            replica.flushState();
+            replica.restart();
+
+            List<ReadResult.Row> rows = replica.scanRows(2).rows();
+            assertArrayEquals(createKey(SCANNED, 0), rows.get(0).key());
+            assertArrayEquals(createKey(SCANNED, deletedCount), rows.get(1).key());
+            retryUntil(() -> replica.getStatistic("tombstone_compactions_total"), count -> count > 0);
+            assertTrue(replica.getStatistic("table_file_bytes") < fullBytes);
+        }
+    }
+
+    @Test
+    void failsInsteadOfReportingCorruptRowAsAbsent() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            putRows(replica, RETAINED, 0, 10_000, NEVER_EXPIRES);
+            replica.flushState();
+            replica.getMachine().close();
+            try (Stream<Path> files = Files.walk(replica.getStateDirectory())) {
+                Path table = files.filter(file -> file.toString().endsWith(".sst"))
+                        .max(Comparator.comparingLong(file -> file.toFile().length()))
+                        .orElseThrow();
+                byte[] content = Files.readAllBytes(table);
+                content[100] ^= 1;
+                Files.write(table, content);
+            }
+            replica.restart();
+
+            assertThrows(IllegalStateException.class, () -> getValue(replica, RETAINED, 0));
+            assertThrows(IllegalStateException.class, () -> replica.applyEntry(List.of()));
+        }
+    }
+
+    @Test
+    void refusesUnknownFormatAndKeepsStateWhenCheckpointHasOne() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
+            putRows(replica, SCANNED, 0, 1, NEVER_EXPIRES);
+            Path checkpoint = directory.resolve("checkpoint");
+            replica.getMachine().saveCheckpoint(checkpoint);
+            Files.writeString(checkpoint.resolve(StateDirectory.FORMAT_FILE_NAME), "99");
+            assertThrows(IOException.class, () -> replica.getMachine().restoreCheckpoint(checkpoint));
+            assertNotNull(getValue(replica, SCANNED, 0));
+
+            Files.writeString(
+                    replica.getStateDirectory().resolve("current").resolve(StateDirectory.FORMAT_FILE_NAME), "99");
+            IOException error = assertThrows(IOException.class, replica::restart);
+            assertTrue(error.getMessage().contains("unknown state format version 99"), error.getMessage());
+        }
+    }
+
+    @Test
+    void refusesDamagedDatabaseInsteadOfStartingEmpty() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
+            Files.delete(replica.getStateDirectory().resolve("current/CURRENT"));
+            assertThrows(IOException.class, replica::restart);
+        }
+    }
+
+    @Test
+    void completesRestoreThatCrashInterrupted() throws IOException {
+        try (TestReplica source = new TestReplica(directory.resolve("source"), SMALL_BUDGET_BYTES);
+                TestReplica target = new TestReplica(directory.resolve("target"), SMALL_BUDGET_BYTES)) {
+            putRows(source, SCANNED, 0, 1, NEVER_EXPIRES);
+            source.flushState();
+            source.getMachine().saveCheckpoint(directory.resolve("checkpoint"));
+            target.getMachine().close();
+            new StateDirectory(target.getStateDirectory()).installCheckpoint(directory.resolve("checkpoint"));
+            Files.delete(target.getStateDirectory().resolve("current/CURRENT"));
+
+            target.restart();
+            assertEquals(
+                    source.getMachine().getAppliedIndex(), target.getMachine().getAppliedIndex());
+            assertNotNull(getValue(target, SCANNED, 0));
+        }
+    }
+
+    /** Commit N overwrites row {@code N % 256} of two kinds with N. The rows span both buffers and the database. */
+    private static void commitRotatingRow(TestReplica replica, int sequence) {
+        byte[] value = ByteBuffer.allocate(200).putInt(sequence).array();
+        replica.commitMutations(0, mutations -> {
+            mutations.put(createKey(SCANNED, sequence % 256), value, NEVER_EXPIRES);
+            mutations.put(createKey(RETAINED, sequence % 256), value, NEVER_EXPIRES);
+        });
+    }
+
+    private static void checkRotatingRows(TestReplica replica) {
+        byte[][] keys = new byte[256][];
+        for (int row = 0; row < keys.length; row++) keys[row] = createKey(RETAINED, row);
+        ReadResult.Values values = replica.getValues(keys);
+        ReadResult.Rows rows = replica.scanRows(1000);
+        if (values.sequence() < keys.length) return;
+        assertEquals(keys.length, rows.rows().size());
+        for (int row = 0; row < keys.length; row++) {
+            assertEquals(
+                    values.sequence() - (values.sequence() - row) % 256,
+                    ByteBuffer.wrap(values.values().get(row)).getInt());
+            assertEquals(
+                    rows.sequence() - (rows.sequence() - row) % 256,
+                    ByteBuffer.wrap(rows.rows().get(row).value()).getInt());
+        }
+    }
+
+    private long computeChecksumOfRow(long shardTimeMillis, int row, byte[] value, long expiresAtMillis)
+            throws IOException {
+        try (TestReplica replica =
+                new TestReplica(Files.createTempDirectory(directory, "replica"), SMALL_BUDGET_BYTES)) {
+            replica.commitMutations(
+                    shardTimeMillis, mutations -> mutations.put(createKey(RETAINED, row), value, expiresAtMillis));
+            return replica.getMachine().computeChecksum().join();
+        }
+    }
+
+    private static void putRows(TestReplica replica, int kind, int fromRow, int toRow, long expiresAtMillis) {
+        replica.commitMutations(0, mutations -> {
+            for (int row = fromRow; row < toRow; row++)
+                mutations.put(createKey(kind, row), new byte[50], expiresAtMillis);
+        });
+    }
+
+    private static void deleteRows(TestReplica replica, int kind, int fromRow, int toRow) {
+        replica.commitMutations(0, mutations -> {
+            for (int row = fromRow; row < toRow; row++) mutations.delete(createKey(kind, row));
+        });
+    }
+
+    private static byte[] getValue(TestReplica replica, int kind, int row) {
+        return replica.getValues(createKey(kind, row)).values().get(0);
+    }
+
+    private static byte[] createKey(int kind, int row) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put((byte) kind).putLong(row).array();
+    }
+}

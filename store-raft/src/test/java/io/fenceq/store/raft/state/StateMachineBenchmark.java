@@ -1,0 +1,280 @@
+package io.fenceq.store.raft.state;
+
+import static io.fenceq.store.Mutations.NEVER_EXPIRES;
+
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * Drives one state machine with the mutations and reads of a broker, and prints the cost per task. It runs on Linux. See
+ * journal/row-storage.md. The arguments are an empty directory, and {@code flow} (tasks complete soon after their
+ * enqueue) or {@code backlog} (all tasks are enqueued, then drained). System properties set the fields below.
+ */
+final class StateMachineBenchmark {
+    private static final long TASK_COUNT = Long.getLong("tasks", 10_000_000);
+    private static final long REPORT_TASK_COUNT = Long.getLong("report", TASK_COUNT / 5);
+    private static final long TASKS_PER_SECOND = Long.getLong("rate", Long.MAX_VALUE);
+    private static final long BUDGET_BYTES = Long.getLong("budget", StorageResources.DEFAULT_MEMORY_BUDGET_BYTES);
+    private static final int QUEUE_COUNT = Integer.getInteger("queues", 40_000);
+    private static final int SHARD_COUNT = Math.min(QUEUE_COUNT, Integer.getInteger("shards", 1024));
+    private static final int IN_FLIGHT_COUNT = Integer.getInteger("inFlight", 4500);
+    private static final byte[] PAYLOAD = new byte[Integer.getInteger("payload", 256) + 40];
+
+    private static final int TASKS_PER_ENTRY = 50;
+    /** Reads run on the driver's thread for only one task in this many, so that they do not limit its rate. */
+    private static final int READ_SAMPLE_INTERVAL = 16;
+
+    private static final int SCAN_PAGE_ROWS = 256;
+    private static final long FLUSH_LOG_BYTES = 256 << 20;
+    private static final long RETENTION_MILLIS = Long.getLong("retention", Long.MAX_VALUE / 2);
+
+    private static final int BODY = 0x10;
+    private static final int READY = 0x20;
+    private static final int LEASE = 0x30;
+    private static final int QUEUE = 0x80;
+    private static final int ORDERING_KEY = 0x81;
+    private static final int STATUS = 0xC0;
+
+    private final GroupStateMachine machine;
+    private final long[] sequences = new long[SHARD_COUNT];
+    private final Mutations.Builder[] builders = new Mutations.Builder[SHARD_COUNT];
+    private final Map<Integer, Mutations.Builder> openCommits = new HashMap<>();
+    private final ByteBuf command = Unpooled.buffer();
+    private final Map<String, Timings> timings = new TreeMap<>();
+    private Map<String, Long> lastCpuMillis = Map.of();
+    private long reportNanos;
+    private long unflushedBytes;
+    private long shardTimeMillis;
+
+    private interface TaskStep {
+        void run(long task);
+    }
+
+    private StateMachineBenchmark(GroupStateMachine machine) {
+        this.machine = machine;
+        Arrays.setAll(builders, shard -> new Mutations.Builder());
+        new Random(1).nextBytes(PAYLOAD);
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Path.of(arguments[0]);
+        try (StorageResources resources = new StorageResources(BUDGET_BYTES, 1, directory);
+                GroupStateMachine machine = GroupStateMachine.open(directory.resolve("state"), resources)) {
+            StateMachineBenchmark benchmark = new StateMachineBenchmark(machine);
+            List<WriteOperation> acquisitions = new ArrayList<>();
+            for (int shard = 0; shard < SHARD_COUNT; shard++)
+                acquisitions.add(new WriteOperation.AcquireLease(shard, 1, 0, "broker", 1));
+            benchmark.applyEntry(acquisitions);
+            if (arguments[1].equals("flow")) {
+                benchmark.runPhase("flow", benchmark::runFlowStep);
+            } else {
+                benchmark.runPhase("fill", task -> benchmark.enqueueTask(task, READY));
+                benchmark.runPhase("drain", benchmark::runDrainStep);
+            }
+        }
+    }
+
+    private void runFlowStep(long task) {
+        enqueueTask(task, LEASE);
+        if (task >= IN_FLIGHT_COUNT) completeTask(task - IN_FLIGHT_COUNT);
+    }
+
+    private void runDrainStep(long task) {
+        if (task % SCAN_PAGE_ROWS == 0) scanReadyRows("scan from cursor", task, createIndexKey(READY, task));
+        if (task % 100_000 == 0) scanReadyRows("scan from start", task, Arrays.copyOf(createIndexKey(READY, task), 5));
+        if (task % READ_SAMPLE_INTERVAL == 0) {
+            getRow("get body", task, createIndexKey(BODY, task), true);
+            getRow("get status", task, createDigestKey(STATUS, task), true);
+            getRow("get ordering key", task, createDigestKey(ORDERING_KEY, task), true);
+        }
+        Mutations.Builder mutations = openCommit(task);
+        mutations.delete(createIndexKey(READY, task));
+        mutations.put(createIndexKey(LEASE, task), new byte[24], NEVER_EXPIRES);
+        mutations.put(createDigestKey(STATUS, task), new byte[70], NEVER_EXPIRES);
+        if (task >= IN_FLIGHT_COUNT) completeTask(task - IN_FLIGHT_COUNT);
+    }
+
+    private void enqueueTask(long task, int indexKind) {
+        if (task % READ_SAMPLE_INTERVAL == 0) {
+            getRow("miss status", task, createDigestKey(STATUS, task), false);
+            getRow("miss ordering key", task, createDigestKey(ORDERING_KEY, task), false);
+        }
+        Mutations.Builder mutations = openCommit(task);
+        mutations.put(createIndexKey(BODY, task), PAYLOAD, NEVER_EXPIRES);
+        mutations.put(createIndexKey(indexKind, task), new byte[24], NEVER_EXPIRES);
+        mutations.put(createDigestKey(STATUS, task), new byte[70], NEVER_EXPIRES);
+        mutations.put(createDigestKey(ORDERING_KEY, task), new byte[16], NEVER_EXPIRES);
+        mutations.put(createDigestKey(QUEUE, getQueue(task)), new byte[40], NEVER_EXPIRES);
+    }
+
+    private void completeTask(long task) {
+        Mutations.Builder mutations = openCommit(task);
+        mutations.delete(createIndexKey(BODY, task));
+        mutations.delete(createIndexKey(LEASE, task));
+        mutations.put(createDigestKey(STATUS, task), new byte[70], shardTimeMillis + RETENTION_MILLIS);
+        mutations.delete(createDigestKey(ORDERING_KEY, task));
+        mutations.put(createDigestKey(QUEUE, getQueue(task)), new byte[40], NEVER_EXPIRES);
+    }
+
+    private void runPhase(String name, TaskStep step) throws IOException {
+        long startNanos = System.nanoTime();
+        reportNanos = startNanos;
+        lastCpuMillis = readCpuMillisByThread();
+        for (long task = 0; task < TASK_COUNT; task++) {
+            step.run(task);
+            if ((task + 1) % TASKS_PER_ENTRY == 0) {
+                shardTimeMillis = (System.nanoTime() - startNanos) / 1_000_000;
+                applyOpenCommits();
+                LockSupport.parkNanos(startNanos + task * 1_000_000_000 / TASKS_PER_SECOND - System.nanoTime());
+            }
+            if ((task + 1) % REPORT_TASK_COUNT == 0) printReport(name + " " + (task + 1));
+        }
+    }
+
+    private Mutations.Builder openCommit(long task) {
+        return openCommits.computeIfAbsent(getQueue(task) % SHARD_COUNT, shard -> builders[shard]);
+    }
+
+    private void applyOpenCommits() {
+        List<WriteOperation> commits = new ArrayList<>();
+        openCommits.forEach((shard, mutations) -> commits.add(
+                new WriteOperation.Commit(shard, 1, 1, ++sequences[shard], shardTimeMillis, mutations.build())));
+        openCommits.clear();
+        applyEntry(commits);
+    }
+
+    private void applyEntry(List<WriteOperation> operations) {
+        WriteCodec.encodeRequest(operations, command.clear());
+        unflushedBytes += command.readableBytes();
+        long startNanos = System.nanoTime();
+        machine.applyCommand(command.nioBuffer());
+        machine.finishEntry(machine.getAppliedIndex() + 1);
+        if (unflushedBytes > FLUSH_LOG_BYTES) {
+            var unused = machine.flushState();
+            unflushedBytes = 0;
+        }
+        recordTime("apply " + TASKS_PER_ENTRY + " tasks", startNanos);
+    }
+
+    private void getRow(String name, long task, byte[] key, boolean isExpected) {
+        ReadOperation get = new ReadOperation.Get(getQueue(task) % SHARD_COUNT, 1, 0, List.of(key));
+        long startNanos = System.nanoTime();
+        ReadResult.Values result = (ReadResult.Values) machine.read(get);
+        recordTime(name, startNanos);
+        if ((result.values().get(0) != null) != isExpected)
+            throw new AssertionError(name + " is wrong for task " + task);
+    }
+
+    private void scanReadyRows(String name, long task, byte[] fromKey) {
+        byte[] toKey = createIndexKey(READY, task);
+        Arrays.fill(toKey, 5, toKey.length, (byte) 0xff);
+        long startNanos = System.nanoTime();
+        machine.read(
+                new ReadOperation.Scan(getQueue(task) % SHARD_COUNT, 1, 0, fromKey, toKey, SCAN_PAGE_ROWS, 1 << 20));
+        recordTime(name, startNanos);
+    }
+
+    /** The queues have about a Zipf distribution with exponent 1. */
+    private static int getQueue(long task) {
+        double uniform = (mixBits(task) >>> 11) / (double) (1L << 53);
+        return (int) Math.pow(QUEUE_COUNT + 1, uniform) - 1;
+    }
+
+    private static byte[] createIndexKey(int kind, long task) {
+        return ByteBuffer.allocate(13)
+                .put((byte) kind)
+                .putInt(getQueue(task))
+                .putLong(task)
+                .array();
+    }
+
+    private static byte[] createDigestKey(int kind, long id) {
+        return ByteBuffer.allocate(17)
+                .put((byte) kind)
+                .putLong(mixBits(~id))
+                .putLong(mixBits(id * 31))
+                .array();
+    }
+
+    private static long mixBits(long value) {
+        long mixed = (value ^ (value >>> 31)) * 0x9e3779b97f4a7c15L;
+        return (mixed ^ (mixed >>> 29)) * 0xbf58476d1ce4e5b9L;
+    }
+
+    private void recordTime(String name, long startNanos) {
+        timings.computeIfAbsent(name, unused -> new Timings()).samples.add((int)
+                Math.min(Integer.MAX_VALUE, (System.nanoTime() - startNanos) / 10));
+    }
+
+    private void printReport(String title) throws IOException {
+        double seconds = (System.nanoTime() - reportNanos) / 1e9;
+        Map<String, Long> cpuMillis = readCpuMillisByThread();
+        System.out.printf("%s: %.0f tasks/s; CPU us/task:", title, REPORT_TASK_COUNT / seconds);
+        cpuMillis.forEach((name, millis) -> {
+            double micros = 1000.0 * (millis - lastCpuMillis.getOrDefault(name, 0L)) / REPORT_TASK_COUNT;
+            if (micros >= 0.05) System.out.printf(" %s=%.2f", name, micros);
+        });
+        System.out.printf("%n  %s%n ", machine.getStatistics());
+        ManagementFactory.getGarbageCollectorMXBeans()
+                .forEach(gc -> System.out.printf(" GC %d in %d ms;", gc.getCollectionCount(), gc.getCollectionTime()));
+        for (String file : List.of("status", "io")) {
+            Files.readAllLines(Path.of("/proc/self", file)).stream()
+                    .filter(line -> line.startsWith("VmRSS") || line.startsWith("wchar"))
+                    .forEach(line -> System.out.printf(" %s;", line.replaceAll("\\s+", " ")));
+        }
+        System.out.println();
+        timings.forEach((name, samples) -> System.out.printf("  %-18s %s%n", name, samples.formatSummary()));
+        timings.clear();
+        lastCpuMillis = cpuMillis;
+        reportNanos = System.nanoTime();
+    }
+
+    private static Map<String, Long> readCpuMillisByThread() throws IOException {
+        Map<String, Long> millisByName = new TreeMap<>();
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                String[] stat = Files.readString(thread.resolve("stat")).split("[()]", -1);
+                String[] fields = stat[2].split(" ", -1);
+                long tickCount = Long.parseLong(fields[12]) + Long.parseLong(fields[13]);
+                millisByName.merge(stat[1].replaceAll("[-#0-9]+$", ""), 10 * tickCount, Long::sum);
+            }
+        }
+        return millisByName;
+    }
+
+    private static final class Timings {
+        /** In hundredths of a microsecond. */
+        final IntList samples = new IntList();
+
+        String formatSummary() {
+            int[] sorted = samples.removeAll();
+            Arrays.sort(sorted);
+            return String.format(
+                    "us: mean=%.1f p50=%.1f p99=%.1f p99.9=%.1f max=%.0f",
+                    Arrays.stream(sorted).average().orElseThrow() / 100,
+                    sorted[sorted.length / 2] / 100.0,
+                    sorted[(int) (sorted.length * 0.99)] / 100.0,
+                    sorted[(int) (sorted.length * 0.999)] / 100.0,
+                    sorted[sorted.length - 1] / 100.0);
+        }
+    }
+}

@@ -1,6 +1,12 @@
 package io.fenceq.transport;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 
 /**
  * The first frame in each direction: magic (4 bytes), wire version (2), a refusal reason (a string, empty unless the
@@ -54,6 +60,22 @@ public record Handshake(Purpose purpose, int channelIndex, long clusterId, Strin
         if (purposeIndex >= Purpose.values().length) throw new HandshakeException("unknown purpose " + purposeIndex);
         return new Handshake(
                 Purpose.values()[purposeIndex], frame.readInt(), frame.readLong(), readPrintableString(frame));
+    }
+
+    /** Reads the first frame of a connection, header included, as a proxy must to learn who connects. */
+    public static byte[] readFrame(InputStream input) throws IOException {
+        int length = new DataInputStream(input).readInt();
+        if (length < 0 || length > MAX_BYTES) throw new IOException("a handshake cannot have " + length + " bytes");
+        return Bytes.concat(Ints.toByteArray(length), input.readNBytes(length));
+    }
+
+    /** Decodes the result of {@link #readFrame}. */
+    public static Handshake decodeFrame(byte[] frame) throws IOException {
+        try {
+            return decode(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES));
+        } catch (HandshakeException | IndexOutOfBoundsException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     /** Handshake strings appear in log lines. */

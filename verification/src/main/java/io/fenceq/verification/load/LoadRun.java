@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.errorprone.annotations.FormatMethod;
 import io.fenceq.client.ClientOptions;
@@ -19,11 +20,13 @@ import io.netty.util.HashedWheelTimer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** One run of a workload against a cluster: set-up, open-loop load with a checked history, and a drain. */
@@ -85,12 +88,12 @@ public final class LoadRun implements AutoCloseable {
                 new RunContext(workload, new TaskCodec(workload, options.generatorIndex()), checker, statistics, timer);
         int processorCount = Runtime.getRuntime().availableProcessors();
         resources = ClientResources.create(Math.max(1, Math.min(processorCount / 2, computeEventLoopDemand(workload))));
-        clients = IntStream.range(0, Math.min(options.addresses().size(), MAX_ADMIN_CLIENTS))
+        clients = IntStream.range(0, options.addresses().size())
                 .mapToObj(index -> FenceqClient.connect(createClientOptions(index)))
                 .toList();
         serverCpu = new CpuMeter(options.serverPids());
         brokerMetrics = new BrokerMetrics(options.addresses());
-        queues = new QueueAdmin(context, clients, CALL_TIMEOUT);
+        queues = new QueueAdmin(context, clients.subList(0, Math.min(clients.size(), MAX_ADMIN_CLIENTS)), CALL_TIMEOUT);
         producers = new ProducerPool(
                 context,
                 new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
@@ -106,7 +109,12 @@ public final class LoadRun implements AutoCloseable {
     }
 
     private ClientOptions createClientOptions(int clientIndex) {
-        return ClientOptions.of(options.addresses()).withResources(resources).withCallTimeout(CALL_TIMEOUT);
+        List<String> addresses = options.addresses();
+        int offset = options.generatorIndex() * workload.producerCount();
+        return ClientOptions.of(addresses)
+                .withPreferredAddress(addresses.get((offset + clientIndex) % addresses.size()))
+                .withResources(resources)
+                .withCallTimeout(CALL_TIMEOUT);
     }
 
     /** Creates the queues, connects the workers and starts the load. */
@@ -186,8 +194,20 @@ public final class LoadRun implements AutoCloseable {
         options.progress().accept("       * " + event);
     }
 
+    /** Ends a random {@code fraction} of the workers, gracefully or as if they crashed, and starts new ones. */
+    public void replaceWorkers(double fraction, boolean isGraceful, RandomGenerator random) {
+        int count = workers.replaceWorkers(fraction, isGraceful, random);
+        recordEvent(isGraceful ? "restart " + count + " workers gracefully" : "kill " + count + " workers");
+    }
+
+    /** Returns the current value of a counter that is kept during the load. */
     public long getCount(Counter counter) {
-        return statistics.getCount(counter);
+        return switch (counter) {
+            case STORE_TIMEOUT -> brokerMetrics.getIncrease(BrokerMetrics.STORE_TIMEOUTS);
+            case UNCERTAIN_WRITE -> brokerMetrics.getIncrease(BrokerMetrics.UNCERTAIN_WRITES);
+            case UNVERIFIED_HAND_OUT -> checker.getUnverifiedHandOutCount();
+            default -> statistics.getCount(counter);
+        };
     }
 
     /** Ends the load now, if that is earlier than the workload says. */
@@ -200,6 +220,7 @@ public final class LoadRun implements AutoCloseable {
     /** Waits for the end of the load and for the queues to drain, and judges the history. */
     public RunResult finishRun() throws IOException, InterruptedException {
         producers.waitUntilSent();
+        workers.stopUnreliableWorkers();
         long deadlineNanos = System.nanoTime() + SECONDS.toNanos(workload.drainTimeoutSeconds());
         while ((producers.hasPendingEnqueues() || checker.hasOpenTasks()) && System.nanoTime() < deadlineNanos) {
             Thread.sleep(DRAIN_POLL_MILLIS);
@@ -217,12 +238,10 @@ public final class LoadRun implements AutoCloseable {
         monitor.awaitTermination(1, SECONDS);
         collectSecond();
 
-        Map<Counter, Long> counts = statistics.getCounts();
+        Map<Counter, Long> counts = new EnumMap<>(Maps.toMap(List.of(Counter.values()), this::getCount));
         counts.put(Counter.BACKLOG, backlogCount);
         counts.put(Counter.UNDRAINED_QUEUE, (long) undrainedQueues.size());
-        counts.put(Counter.UNVERIFIED_HAND_OUT, checker.getUnverifiedHandOutCount());
-        counts.put(Counter.STORE_TIMEOUT, brokerMetrics.getIncrease(BrokerMetrics.STORE_TIMEOUTS));
-        counts.put(Counter.UNCERTAIN_WRITE, brokerMetrics.getIncrease(BrokerMetrics.UNCERTAIN_WRITES));
+
         return new RunResult(
                 workload,
                 1,

@@ -1,7 +1,5 @@
 package io.fenceq.verification.load;
 
-import static io.fenceq.verification.history.ViolationType.UNEXPECTED_ERROR;
-
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -11,10 +9,12 @@ import io.fenceq.verification.report.Counter;
 
 /** Translates the requests that carry a receipt, and their responses, into events of the history. */
 final class ReceiptRecorder {
+    private final RunContext context;
     private final HistoryChecker checker;
     private final RunStatistics statistics;
 
     ReceiptRecorder(RunContext context) {
+        this.context = context;
         this.checker = context.checker();
         this.statistics = context.statistics();
     }
@@ -60,12 +60,8 @@ final class ReceiptRecorder {
                 return !request.hasExtendLease();
             }
             case STALE_EPOCH -> statistics.incrementCounter(Counter.STALE_EPOCH);
-            default -> {
-                if (!problem.getRetryable()) {
-                    String detail = request.getOperationCase() + " got " + problem.getCode();
-                    checker.getViolations().addViolation(UNEXPECTED_ERROR, detail, problem.getDetail());
-                }
-            }
+            default ->
+                context.checkRetryable(problem, request.getOperationCase().name());
         }
         return false;
     }

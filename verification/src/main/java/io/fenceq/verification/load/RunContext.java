@@ -5,6 +5,7 @@ import static io.fenceq.verification.history.ViolationType.UNEXPECTED_ERROR;
 
 import io.fenceq.client.FenceqException;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Problem;
 import io.fenceq.verification.history.AttemptHistory;
 import io.fenceq.verification.history.HandOut;
 import io.fenceq.verification.history.HistoryChecker;
@@ -57,6 +58,13 @@ record RunContext(Workload workload, TaskCodec codec, HistoryChecker checker, Ru
     void checkRetryable(Throwable error, String operation) {
         if (!(unwrapError(error) instanceof FenceqException failure && failure.isRetryable())) {
             checker.getViolations().addViolation(UNEXPECTED_ERROR, operation + " failed", unwrapError(error));
+        }
+    }
+
+    void checkRetryable(Problem problem, String operation) {
+        if (!problem.getRetryable()) {
+            checker.getViolations()
+                    .addViolation(UNEXPECTED_ERROR, operation + " got " + problem.getCode(), problem.getDetail());
         }
     }
 

@@ -129,12 +129,6 @@ final class RunStatistics implements DispatchListener {
         return previousCount == null ? count : count - previousCount;
     }
 
-    Map<Counter, Long> getCounts() {
-        Map<Counter, Long> counts = new EnumMap<>(Counter.class);
-        counters.forEach((counter, adder) -> counts.put(counter, adder.sum()));
-        return counts;
-    }
-
     /** Returns the measured latencies up to the last collected second. What never arrived counts as infinite. */
     synchronized Map<Latency, Histogram> getHistograms() {
         long sentCount = getSeries(Latency.SEND_LAG).measuredTotal.getTotalCount();

@@ -2,6 +2,7 @@ package io.fenceq.verification.load;
 
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.Task;
+import io.fenceq.client.TaskFailedException;
 import io.fenceq.client.Worker;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.verification.workload.Workload;
@@ -12,17 +13,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** The SDK workers of a run, each with its own connection. */
 final class WorkerPool implements AutoCloseable {
     private static final int MAX_CONNECTING_WORKERS = 250;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
+    private static final long MAX_RETRY_DELAY_MILLIS = 300;
     private static final CompletionStage<?> COMPLETED = CompletableFuture.completedFuture(null);
 
     private final RunContext context;
     private final Workload.Workers settings;
     private final List<FenceqClient> clients;
     private final List<Worker> workers = new ArrayList<>();
+    private final List<Worker> stoppingWorkers = new ArrayList<>();
+    private final List<UnreliableWorker> unreliableWorkers = new ArrayList<>();
     private int startedWorkerCount;
 
     /** The workers are spread evenly over {@code clients}. */
@@ -38,6 +43,39 @@ final class WorkerPool implements AutoCloseable {
             workers.add(worker);
             return worker.whenConnected();
         });
+        for (int index = 0; index < settings.unreliableCount(); index++) {
+            var worker = new UnreliableWorker(
+                    context, clients.get(index % clients.size()), getSubscription(index), startedWorkerCount++);
+            unreliableWorkers.add(worker);
+            worker.pollTasks();
+        }
+    }
+
+    /** Ends each worker with probability {@code fraction}, starts a new one instead, and returns their number. */
+    synchronized int replaceWorkers(double fraction, boolean isGraceful, RandomGenerator random) {
+        int replacedCount = 0;
+        for (int index = 0; index < workers.size(); index++) {
+            if (random.nextDouble() >= fraction) {
+                continue;
+            }
+            Worker worker = workers.set(index, startWorker(index));
+            if (isGraceful) {
+                stoppingWorkers.add(worker);
+                var unused = worker.shutdown();
+            } else {
+                worker.abort();
+            }
+            replacedCount++;
+        }
+        return replacedCount;
+    }
+
+    synchronized void stopUnreliableWorkers() {
+        unreliableWorkers.forEach(UnreliableWorker::stopPolling);
+    }
+
+    private String getSubscription(int index) {
+        return context.codec().getPoolPrefix(index % settings.poolCount()) + "*";
     }
 
     private Worker startWorker(int index) {
@@ -46,12 +84,16 @@ final class WorkerPool implements AutoCloseable {
                 .withConcurrency(settings.slotCount())
                 .withWorkerId("worker-" + workerIndex)
                 .withListener(new WorkerRecorder(context, workerIndex));
-        String prefix = context.codec().getPoolPrefix(index % settings.poolCount());
+
         FenceqClient client = clients.get(index / settings.poolCount() % clients.size());
-        return client.startAsyncWorker(List.of(prefix + "*"), options, this::handleTask);
+        return client.startAsyncWorker(List.of(getSubscription(index)), options, this::handleTask);
     }
 
     private CompletionStage<?> handleTask(Task task) {
+        if (settings.failureFraction() > 0 && ThreadLocalRandom.current().nextDouble() < settings.failureFraction()) {
+            Duration retryDelay = Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY_MILLIS));
+            throw TaskFailedException.retryAfter("an injected failure", retryDelay);
+        }
         if (settings.handlerMeanMillis() == 0) {
             return COMPLETED;
         }
@@ -64,6 +106,8 @@ final class WorkerPool implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        unreliableWorkers.forEach(UnreliableWorker::close);
         workers.forEach(Worker::abort);
+        stoppingWorkers.forEach(Worker::abort);
     }
 }

@@ -14,6 +14,8 @@ public enum Counter {
     /** Deliberate repeats of a task key that got the expected answer. */
     CHECKED_DUPLICATE,
     WATERMARK_SAMPLE,
+    /** Hand-outs to the workers that abandon tasks or answer late. */
+    UNRELIABLE_HAND_OUT,
     STALE_ATTEMPT,
     STALE_EPOCH,
     /** Hand-outs of tasks that an earlier run left in the queues. */

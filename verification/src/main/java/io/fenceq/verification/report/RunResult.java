@@ -36,6 +36,8 @@ public record RunResult(
         @Nullable Percentiles fdatasyncMillis,
         List<TimelineSecond> timeline) {
 
+    private static final double MIN_COMPLETED_FRACTION = 0.98;
+
     public long getCount(Counter counter) {
         return counts.getOrDefault(counter, 0L);
     }
@@ -54,6 +56,14 @@ public record RunResult(
 
     public double getCompletedPerSecond() {
         return measuredSeconds == 0 ? 0 : getCount(Counter.MEASURED_COMPLETED) / measuredSeconds;
+    }
+
+    /** True if nearly all offered load was completed. Waiting for a predecessor is not part of the dispatch latency. */
+    public boolean hasKeptUp() {
+        long offeredCount = getHistogram(Latency.SEND_LAG).getTotalCount();
+        return getFailures().isEmpty()
+                && getCount(Counter.FAILED_ENQUEUE) == 0
+                && getCount(Counter.MEASURED_COMPLETED) >= MIN_COMPLETED_FRACTION * offeredCount;
     }
 
     double getWaitedFraction() {

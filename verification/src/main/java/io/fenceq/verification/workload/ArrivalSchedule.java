@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
  * same sequence and send only their own keys.
  */
 public final class ArrivalSchedule {
+    private static final long MAX_DELAY_MILLIS = 1000;
+
     private final Workload workload;
     private final long seed;
     private final ZipfDistribution hotKeys;
@@ -72,7 +74,9 @@ public final class ArrivalSchedule {
             int countPerGroup = workload.queues().countPerGroup();
             int queueIndex =
                     groups.getIndex(keyRandom.nextDouble()) * countPerGroup + taskRandom.nextInt(countPerGroup);
-            return new TaskDescription(taskIndex, queueIndex, keyIndex, getScheduledNanos(), 0);
+            long delayMillis =
+                    taskRandom.nextDouble() < workload.delayedFraction() ? taskRandom.nextLong(1, MAX_DELAY_MILLIS) : 0;
+            return new TaskDescription(taskIndex, queueIndex, keyIndex, getScheduledNanos(), delayMillis);
         }
     }
 }

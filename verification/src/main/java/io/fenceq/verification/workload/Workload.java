@@ -13,6 +13,7 @@ public record Workload(
         int drainTimeoutSeconds,
         int producerCount,
         double duplicateFraction,
+        double delayedFraction,
         int watermarkSamplesPerSecond,
         boolean requiresStoreTimeouts,
         Queues queues,
@@ -32,6 +33,7 @@ public record Workload(
         checkRange("drainTimeoutSeconds", drainTimeoutSeconds, 1, MAX_SECONDS);
         checkRange("producerCount", producerCount, 1, 1000);
         checkRange("duplicateFraction", duplicateFraction, 0, 1);
+        checkRange("delayedFraction", delayedFraction, 0, 1);
         checkRange("watermarkSamplesPerSecond", watermarkSamplesPerSecond, 1, 10_000);
         checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
     }
@@ -80,12 +82,21 @@ public record Workload(
     }
 
     /** Worker {@code i} serves the queues whose index is congruent to {@code i} modulo {@code poolCount}. */
-    public record Workers(int count, int slotCount, int poolCount, double handlerMeanMillis, double handlerSigma) {
+    public record Workers(
+            int count,
+            int slotCount,
+            int poolCount,
+            double handlerMeanMillis,
+            double handlerSigma,
+            double failureFraction,
+            int unreliableCount) {
         public Workers {
             checkRange("workers.count", count, 1, 100_000);
             checkRange("workers.slotCount", slotCount, 1, 10_000);
             checkRange("workers.handlerMeanMillis", handlerMeanMillis, 0, 600_000);
             checkRange("workers.handlerSigma", handlerSigma, 0, 3);
+            checkRange("workers.failureFraction", failureFraction, 0, 0.9);
+            checkRange("workers.unreliableCount", unreliableCount, 0, 1000);
         }
     }
 
@@ -118,7 +129,9 @@ public record Workload(
                         workers.slotCount(),
                         Math.min(workers.poolCount(), Math.min(workerCount, queueCount)),
                         workers.handlerMeanMillis(),
-                        workers.handlerSigma()));
+                        workers.handlerSigma(),
+                        workers.failureFraction(),
+                        workers.unreliableCount()));
     }
 
     private Workload withSizes(double newRate, Queues newQueues, Keys newKeys, Workers newWorkers) {
@@ -132,6 +145,7 @@ public record Workload(
                 drainTimeoutSeconds,
                 producerCount,
                 duplicateFraction,
+                delayedFraction,
                 watermarkSamplesPerSecond,
                 requiresStoreTimeouts,
                 newQueues,

@@ -1,0 +1,44 @@
+package io.fenceq.verification.chaos;
+
+/** The faults of a chaos run. Those of one layer follow each other, and overlap with those of the other layer. */
+public enum FaultType {
+    KILL_BROKER(Layer.BROKERS),
+    PAUSE_BROKER(Layer.BROKERS),
+    /** Clients still reach the broker. */
+    ISOLATE_BROKER(Layer.BROKERS),
+    CUT_BROKER_FROM_STORE_ONE_WAY(Layer.BROKERS),
+    CUT_BROKER_FROM_PEERS_ONE_WAY(Layer.BROKERS),
+    CUT_BROKER_FROM_CLIENTS_ONE_WAY(Layer.BROKERS),
+    RESTART_BROKERS_GRACEFULLY(Layer.BROKERS),
+    KILL_WORKERS(Layer.BROKERS),
+    RESTART_WORKERS_GRACEFULLY(Layer.BROKERS),
+
+    KILL_STORE_LEADER(Layer.STORE),
+    PAUSE_STORE_LEADER(Layer.STORE),
+    /** Brokers still reach the former leader. */
+    ISOLATE_STORE_LEADER(Layer.STORE),
+    CUT_STORE_ONE_WAY(Layer.STORE),
+    SLOW_DISKS(Layer.STORE),
+    FULL_DISK(Layer.STORE),
+    ERASE_DISK(Layer.STORE),
+    LOSE_QUORUM(Layer.STORE),
+    /** Also moves to the next rate of store timeouts. */
+    RESTART_STORES_GRACEFULLY(Layer.STORE),
+    KILL_ALL_NODES(Layer.STORE);
+
+    /** A group of faults that affect the same nodes. */
+    public enum Layer {
+        BROKERS,
+        STORE
+    }
+
+    private final Layer layer;
+
+    FaultType(Layer layer) {
+        this.layer = layer;
+    }
+
+    public Layer getLayer() {
+        return layer;
+    }
+}

@@ -10,9 +10,13 @@ import static io.fenceq.verification.history.ViolationType.EARLY_HAND_OUT;
 import static io.fenceq.verification.history.ViolationType.LOST_TASK;
 import static io.fenceq.verification.history.ViolationType.REDELIVERED_FINISHED_TASK;
 import static io.fenceq.verification.history.ViolationType.SKIPPED_TASK;
+import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Queue;
+import io.fenceq.protocol.v1.TaskCounts;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -308,7 +312,7 @@ public final class HistoryChecker {
         violations.addViolation(ACCEPTED_STALE_RECEIPT, request + ", attempt " + attempt.number, attempt.task);
     }
 
-    // ---- Watermarks ----
+    // ---- Reads ----
 
     public WatermarkRequest recordWatermarksRequested(int queueIndex) {
         List<PartitionHistory.Floor> floors = Arrays.stream(tasks.getPartitions(queueIndex))
@@ -326,6 +330,7 @@ public final class HistoryChecker {
                     queue.getQueue());
             return;
         }
+        checkCounts(queue);
         for (int index = 0; index < partitions.length; index++) {
             partitions[index].recordSample(
                     queue.getPartitions(index),
@@ -334,6 +339,47 @@ public final class HistoryChecker {
                     clock.getAsLong(),
                     "queue " + queue.getQueue() + ", partition " + index,
                     violations);
+        }
+    }
+
+    private void checkCounts(Queue queue) {
+        TaskCounts counts = queue.getCounts();
+        List<Long> unfinishedCounts = List.of(
+                counts.getWaiting(), counts.getReady(), counts.getLeased(), counts.getDelayed(), counts.getBlocked());
+        boolean isEmpty = unfinishedCounts.stream().allMatch(count -> count == 0);
+        if (unfinishedCounts.stream().anyMatch(count -> count < 0) || (isDrained(queue) && !isEmpty)) {
+            violations.addViolation(
+                    WRONG_STATUS,
+                    "the counts of unfinished tasks are " + unfinishedCounts
+                            + (isDrained(queue) ? " at equal watermarks" : ""),
+                    queue.getQueue());
+        }
+    }
+
+    /** True if the watermarks of each partition of {@code queue} are equal. */
+    public static boolean isDrained(Queue queue) {
+        return queue.getPartitionsList().stream()
+                .allMatch(partition -> partition.getAckWatermark() == partition.getReadWatermark());
+    }
+
+    /** Records the answer to a GetTask request that was sent at {@code sentNanos}, after the task was acknowledged. */
+    public void recordTaskStatus(TaskHistory task, long sentNanos, TaskStatus status) {
+        synchronized (task.lock) {
+            if (!tasks.recordTaskId(task, status.getPartition(), status.getTaskId())) {
+                return;
+            }
+            boolean isFinished = status.getState() == TaskState.COMPLETED;
+            boolean isStateWrong = isFinished
+                    ? !task.isFinished() && task.findFinalAttemptLimit() < 0
+                    : task.finishedNanos < sentNanos;
+            if (isStateWrong || task.findSupersededNanos(status.getAttempt()) < sentNanos) {
+                violations.addViolation(
+                        WRONG_STATUS,
+                        "GetTask returned " + status.getState() + " at attempt " + status.getAttempt(),
+                        task);
+            } else if (isFinished) {
+                tasks.finishTask(task, clock.getAsLong());
+            }
         }
     }
 

@@ -26,6 +26,8 @@ public enum ViolationType {
     ACCEPTED_STALE_RECEIPT("G4"),
     /** A request that was answered with "not applied" took effect. */
     APPLIED_REFUSED_REQUEST("G5"),
+    /** A task's state or attempt, or a queue's counts, contradict the history. */
+    WRONG_STATUS("G5"),
     /** A valid request got an error that is neither retryable nor explained by the history. */
     UNEXPECTED_ERROR("G5");
 

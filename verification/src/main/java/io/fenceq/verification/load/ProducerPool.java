@@ -9,6 +9,8 @@ import io.fenceq.client.FenceqException;
 import io.fenceq.client.OrderingKeySuspendedException;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetTaskRequest;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.history.TaskHistory;
 import io.fenceq.verification.report.Counter;
@@ -184,8 +186,28 @@ final class ProducerPool implements AutoCloseable {
                         context.checker().recordEnqueueAccepted(history, calledNanos, response);
                         context.statistics().incrementCounter(Counter.CHECKED_DUPLICATE);
                     }
-                    endedRepeatCount.increment();
+                    readStatus(history);
                 });
+    }
+
+    private void readStatus(TaskHistory history) {
+        TaskDescription task = history.getDescription();
+        TaskCodec codec = context.codec();
+        var request = GetTaskRequest.newBuilder()
+                .setQueue(codec.getQueueName(task.queueIndex()))
+                .setTaskKey(codec.getTaskKey(task.index()));
+        if (task.keyIndex() != TaskDescription.NO_KEY) {
+            request.setOrderingKey(codec.getOrderingKey(task.keyIndex()));
+        }
+        long sentNanos = System.nanoTime();
+        repeatClient.callAsync(Request.newBuilder().setGetTask(request).build()).whenComplete((response, error) -> {
+            if (error != null) {
+                context.checkRetryable(error, "GetTask of an acknowledged task");
+            } else {
+                context.checker().recordTaskStatus(history, sentNanos, response.getGetTask());
+            }
+            endedRepeatCount.increment();
+        });
     }
 
     private void checkRepeatFailure(TaskDescription task, boolean isConflicting, Throwable error) {

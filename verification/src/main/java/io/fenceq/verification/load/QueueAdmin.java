@@ -3,7 +3,6 @@ package io.fenceq.verification.load;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.GetQueueRequest;
-import io.fenceq.protocol.v1.Partition;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.verification.history.HistoryChecker;
@@ -83,11 +82,7 @@ final class QueueAdmin {
             }
             context.checker().recordWatermarks(pending, response.getGetQueue());
             context.statistics().incrementCounter(Counter.WATERMARK_SAMPLE);
-            return response.getGetQueue().getPartitionsList().stream().allMatch(QueueAdmin::isDrained);
+            return HistoryChecker.isDrained(response.getGetQueue());
         });
-    }
-
-    private static boolean isDrained(Partition partition) {
-        return partition.getAckWatermark() == partition.getReadWatermark();
     }
 }

@@ -13,9 +13,15 @@ import static io.fenceq.verification.history.ViolationType.REDELIVERED_FINISHED_
 import static io.fenceq.verification.history.ViolationType.REGRESSED_WATERMARK;
 import static io.fenceq.verification.history.ViolationType.REORDERED_TASK;
 import static io.fenceq.verification.history.ViolationType.SKIPPED_TASK;
+import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.fenceq.protocol.v1.TaskCounts;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each history breaks one rule, and the checker must report exactly that. */
 class ViolatingHistoryTest {
@@ -313,6 +319,35 @@ class ViolatingHistoryTest {
         history.sampleWatermarks("a", 11, 0);
         history.enqueueTask(KEY, 10);
         history.assertViolations(SKIPPED_TASK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, COMPLETED, 2", "true, LEASED, 2", "false, LEASED, 1"})
+    void detectsWrongTaskStatus(boolean isCompleted, TaskState state, int attemptNumber) {
+        TaskHistory task = history.enqueueTask(KEY, 10);
+        AttemptHistory attempt = history.pushTask(task, 10, 2);
+        if (isCompleted) {
+            history.completeTask(attempt);
+        }
+        checker.recordTaskStatus(
+                task,
+                history.readClock(),
+                TaskStatus.newBuilder()
+                        .setTaskId(10)
+                        .setState(state)
+                        .setAttempt(attemptNumber)
+                        .build());
+        history.assertViolations(WRONG_STATUS);
+    }
+
+    @Test
+    void detectsCountOfUnfinishedTasksAtEqualWatermarks() {
+        checker.recordWatermarks(
+                checker.recordWatermarksRequested(0),
+                ScriptedHistory.createQueue("a", 10, 10).toBuilder()
+                        .setCounts(TaskCounts.newBuilder().setLeased(1))
+                        .build());
+        history.assertViolations(WRONG_STATUS);
     }
 
     @Test

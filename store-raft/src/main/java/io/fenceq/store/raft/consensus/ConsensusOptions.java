@@ -1,6 +1,6 @@
 package io.fenceq.store.raft.consensus;
 
-import java.net.InetSocketAddress;
+import io.fenceq.transport.Addresses;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -8,14 +8,18 @@ import java.util.Map;
  * The settings of one store process.
  *
  * @param directory holds the logs, votes and cluster identity; on the same file system as the state machines
- * @param peers the address of every replica by node name, this node included
+ * @param peers the host:port of every replica by node name, this node included
  * @param clusterSettings opaque text that is fixed at initialization, such as the shard count; a node whose value or
  *     {@code groupCount} differs from its cluster's is refused
  */
 public record ConsensusOptions(
-        Path directory, String nodeName, Map<String, InetSocketAddress> peers, int groupCount, String clusterSettings) {
+        Path directory, String nodeName, Map<String, String> peers, int groupCount, String clusterSettings) {
     public ConsensusOptions {
         peers = Map.copyOf(peers);
+        peers.forEach((name, address) -> {
+            NodeNames.checkName(name);
+            Addresses.parseAddress(address);
+        });
         if (!peers.containsKey(nodeName)) {
             throw new IllegalArgumentException("peers " + peers.keySet() + " must contain nodeName " + nodeName);
         }

@@ -33,7 +33,7 @@ public interface ReplicatedLog<R> {
     /** Returns false while this replica recovers from an empty or old disk. Its state can lag even when true. */
     boolean canServeReads();
 
-    /** Runs {@code listener}, on any thread, after each change of {@link #isLeader} or {@link #getLeaderName}. */
+    /** Runs {@code listener}, on the group's event loop, after each change of {@link #isLeader} or {@link #getLeaderName}. */
     void addLeadershipListener(Runnable listener);
 
     /** Makes every replica compute its state checksum at one log index. Fails unless this replica is the leader. */

@@ -1,0 +1,161 @@
+package io.fenceq.store.raft.consensus;
+
+import io.fenceq.transport.Handshake;
+import io.fenceq.transport.HandshakeException;
+import io.fenceq.transport.TransportServer.Assignment;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The Raft groups of one store process.
+ *
+ * @param <R> the result of a command
+ */
+public final class ConsensusHost<R> implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ConsensusHost.class);
+    private static final int MAX_WORKERS_PER_GROUP = 16;
+
+    static {
+        RaftLibrary.loadLibrary();
+    }
+
+    private final NodeIdentity identity;
+    private final ExecutorService workers;
+    private final List<RaftGroup<R>> groups = new CopyOnWriteArrayList<>();
+    private final Consumer<Throwable> onFatalError;
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+
+    /**
+     * Opens and verifies the logs, and starts to look for the other replicas.
+     *
+     * @param stateMachines one per group
+     * @param eventLoops one per group; groups may share a loop
+     * @param onFatalError called at most once, on any thread, after a disk error or corrupt data has stopped every group;
+     *     it must not block, and should end the process
+     * @throws IOException with a one-line message if the directory cannot be used
+     */
+    public ConsensusHost(
+            ConsensusOptions options,
+            List<? extends ReplicatedStateMachine<R>> stateMachines,
+            List<EventLoop> eventLoops,
+            Consumer<Throwable> onFatalError)
+            throws IOException {
+        this(options, stateMachines, eventLoops, onFatalError, Tuning.DEFAULTS);
+    }
+
+    ConsensusHost(
+            ConsensusOptions options,
+            List<? extends ReplicatedStateMachine<R>> stateMachines,
+            List<EventLoop> eventLoops,
+            Consumer<Throwable> onFatalError,
+            Tuning tuning)
+            throws IOException {
+        this.onFatalError = onFatalError;
+        this.identity = new NodeIdentity(options, tuning.disk());
+        if (!identity.hasCluster() && stateMachines.stream().anyMatch(state -> state.getAppliedIndex() > 0)) {
+            throw new IOException("The node has state, but " + options.directory() + " names no cluster."
+                    + " Empty the whole data directory to restore this node from its peers");
+        }
+        this.workers = new ThreadPoolExecutor(
+                0,
+                MAX_WORKERS_PER_GROUP * options.groupCount(),
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                Threads.createFactory("raft-worker"));
+        try {
+            for (int group = 0; group < options.groupCount(); group++) {
+                GroupContext context = new GroupContext(
+                        group, options, tuning, identity, eventLoops.get(group), workers, this::stopAfterError);
+                groups.add(new RaftGroup<>(context, stateMachines.get(group)));
+            }
+            // Only now, because each group has saved what the old marker showed.
+            identity.renewMarker();
+        } catch (IOException e) {
+            closeFiles();
+            throw e;
+        }
+        groups.forEach(RaftGroup::start);
+    }
+
+    /** Creates a new cluster as soon as every peer is running and empty. Has no effect if any belongs to a cluster. */
+    public void initializeCluster() {
+        identity.requestInitialization();
+    }
+
+    /** Returns 0 until this node belongs to a cluster. */
+    public long getClusterId() {
+        return identity.getClusterId();
+    }
+
+    public CompletableFuture<Long> whenClusterKnown() {
+        return identity.whenClusterKnown();
+    }
+
+    public ReplicatedLog<R> getLog(int group) {
+        return groups.get(group);
+    }
+
+    /** Takes over a connection of {@link Purpose#RAFT}. */
+    public Assignment acceptConnection(Handshake peer) throws HandshakeException {
+        if (hasFailed.get()) {
+            throw new HandshakeException("the node has stopped after an error");
+        }
+        if (peer.channelIndex() < 0 || peer.channelIndex() >= groups.size()) {
+            throw new HandshakeException("no group " + peer.channelIndex() + " with groupCount " + groups.size());
+        }
+        return groups.get(peer.channelIndex()).getAssignment();
+    }
+
+    private void stopAfterError(Throwable cause) {
+        if (hasFailed.compareAndSet(false, true)) {
+            groups.forEach(RaftGroup::halt);
+            onFatalError.accept(cause);
+        }
+    }
+
+    /**
+     * Hands each group's leadership to another replica and stops. Blocks, so call it outside the event loops, and before
+     * they and the state machines are closed.
+     */
+    @Override
+    public void close() {
+        groups.stream().map(RaftGroup::transferLeadership).toList().forEach(CompletableFuture::join);
+        closeWithoutTransfer();
+    }
+
+    /** Looks like a crash to the other replicas. */
+    void closeWithoutTransfer() {
+        groups.forEach(RaftGroup::halt);
+        try {
+            for (RaftGroup<R> group : groups) {
+                group.stopNode();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        closeFiles();
+    }
+
+    private void closeFiles() {
+        Threads.stopExecutor(workers);
+        for (RaftGroup<R> group : groups) {
+            try {
+                group.closeFiles();
+            } catch (IOException e) {
+                LOG.warn("Closing the log failed", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.fenceq.store.raft.consensus;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Makes failover fast without making elections frequent. It changes only when pre-votes are sent and granted, so it
+ * cannot affect safety. Thread-safe.
+ */
+final class ElectionPolicy {
+    /** A leader that is connected but silent, as in a pause or on a busy machine, is replaced after this time. */
+    static final int SILENT_LEADER_TIMEOUT_MILLIS = 1_000;
+
+    static final int HEARTBEAT_INTERVAL_MILLIS = 50;
+
+    /** A leader whose connection has closed, as after a kill, is replaced after this time. */
+    private static final int DISCONNECTED_LEADER_TIMEOUT_MILLIS = 2 * HEARTBEAT_INTERVAL_MILLIS;
+
+    private static final long TIE_BREAK_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** Tie-breaking pauses between windows, in case the favored candidate cannot win. */
+    private static final long TIE_BREAK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
+
+    private final String nodeName;
+    private final Predicate<String> isConnected;
+    private volatile String expectedLeader = "";
+    private String favoredCandidate = "";
+    private long favoredSinceNanos = System.nanoTime() - TIE_BREAK_PERIOD_NANOS;
+
+    ElectionPolicy(String nodeName, Predicate<String> isConnected) {
+        this.nodeName = nodeName;
+        this.isConnected = isConnected;
+    }
+
+    /** Records the node that last acted as leader or asked for real votes, which can be this one. */
+    void setExpectedLeader(String name) {
+        expectedLeader = name;
+    }
+
+    int getTimeoutMillis() {
+        String leader = expectedLeader;
+        return leader.equals(nodeName) || isConnected.test(leader)
+                ? SILENT_LEADER_TIMEOUT_MILLIS
+                : DISCONNECTED_LEADER_TIMEOUT_MILLIS;
+    }
+
+    /**
+     * Returns whether a pre-vote request of {@code candidate}, which can be this node, may pass. Followers detect a
+     * killed leader at the same moment, and a split vote would cost another timeout. So a replica favors one candidate
+     * for a short window, and of two simultaneous candidates the one whose name sorts first proceeds.
+     *
+     * @param logComparison the sign of the candidate's last entry compared with this replica's
+     */
+    synchronized boolean admitPreVote(String candidate, int logComparison, long nowNanos) {
+        if (logComparison < 0) {
+            return true; // The Raft library rejects it.
+        }
+        long elapsedNanos = nowNanos - favoredSinceNanos;
+        if (elapsedNanos >= TIE_BREAK_PERIOD_NANOS
+                || (favoredCandidate.equals(nodeName) && (logComparison > 0 || candidate.compareTo(nodeName) < 0))) {
+            favoredCandidate = candidate;
+            favoredSinceNanos = nowNanos;
+            return true;
+        }
+        return elapsedNanos >= TIE_BREAK_NANOS || logComparison > 0 || candidate.equals(favoredCandidate);
+    }
+}

@@ -1,0 +1,107 @@
+package io.fenceq.store.raft.consensus;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
+import java.util.Comparator;
+import java.util.List;
+
+/** The periodic duties of a running replica: log truncation and leader placement. Runs on the event loop. */
+final class GroupMaintenance {
+    /** A node gets its groups back only after it has kept up for this long, which also spaces out failed attempts. */
+    private static final int STABLE_TICKS_BEFORE_TRANSFER = 3_000 / RaftGroup.TICK_MILLIS;
+
+    private final GroupContext context;
+    private final NodeImpl node;
+    private final GroupStorage storage;
+    private final Recovery recovery;
+    private final PeerNetwork network;
+    private final Leadership leadership;
+    private final CheckpointServer checkpoints;
+    private Position progressAtLastTick = Positions.ZERO;
+    private int preferredLeaderStableTicks;
+    private boolean isSnapshotRunning;
+
+    GroupMaintenance(
+            GroupContext context,
+            RaftNode raftNode,
+            Recovery recovery,
+            PeerNetwork network,
+            Leadership leadership,
+            CheckpointServer checkpoints) {
+        this.context = context;
+        this.node = raftNode.getLibraryNode();
+        this.storage = raftNode.getStorage();
+        this.recovery = recovery;
+        this.network = network;
+        this.leadership = leadership;
+        this.checkpoints = checkpoints;
+    }
+
+    void onTick() {
+        List<String> members = storage.createStatus().getMembersList();
+        truncateLog(members);
+        spreadLeaders(members);
+        progressAtLastTick = storage.getDurableProgress();
+        if (checkpoints.hasIdleCheckpoint()) {
+            IoAction delete = checkpoints::deleteIdleCheckpoints;
+            context.tryRunOnWorker(() -> delete.runOrReport("Deleting a checkpoint", context.onFatalError()));
+        }
+    }
+
+    /** A snapshot makes the library truncate the log up to the snapshot before it. */
+    private void truncateLog(List<String> members) {
+        long snapshotIndex = storage.getSnapshot().getLastIncludedIndex();
+        if (isSnapshotRunning
+                || storage.getLog().countBytesAfter(snapshotIndex)
+                        < context.tuning().snapshotIntervalBytes()
+                || (leadership.isLeader() && isLogNeededByFollower(members, snapshotIndex))) {
+            return;
+        }
+        isSnapshotRunning = true;
+        node.snapshot(status -> context.runLater(() -> isSnapshotRunning = false));
+    }
+
+    private boolean isLogNeededByFollower(List<String> members, long snapshotIndex) {
+        long logBytes = storage.getLog().countBytesAfter(0);
+        if (checkpoints.isServing()) {
+            return logBytes < context.tuning().getMaxBytesForCheckpointCopy();
+        }
+        return logBytes < context.tuning().getMaxBytesForLaggingFollower()
+                && network.getPeers().stream()
+                        .anyMatch(peer -> members.contains(peer.getName())
+                                && peer.getProgress().getIndex() < snapshotIndex);
+    }
+
+    /** Group g prefers member g. A single group has nothing to spread, so it keeps whichever leader it has. */
+    private void spreadLeaders(List<String> members) {
+        String preferredLeader = members.get(context.group() % members.size());
+        if (context.options().groupCount() == 1 || !leadership.isLeader() || !isCaughtUp(preferredLeader)) {
+            preferredLeaderStableTicks = 0;
+        } else if (++preferredLeaderStableTicks == STABLE_TICKS_BEFORE_TRANSFER) {
+            preferredLeaderStableTicks = 0;
+            node.transferLeadershipTo(NodeNames.toPeerId(preferredLeader));
+        }
+    }
+
+    /** Returns whether {@code peerName} is intact and at most one tick behind this replica. */
+    boolean isCaughtUp(String peerName) {
+        Peer peer = network.findPeer(peerName);
+        return peer != null
+                && peer.isResponsive()
+                && recovery.getPeerStatus(peerName).getCondition() == Condition.INTACT
+                && !Positions.isBefore(peer.getProgress(), progressAtLastTick);
+    }
+
+    /** Starts to transfer leadership to the most advanced follower. Returns false if there is none to transfer to. */
+    boolean transferLeadership() {
+        List<String> members = storage.createStatus().getMembersList();
+        return network.getPeers().stream()
+                .filter(peer -> members.contains(peer.getName()) && peer.isResponsive())
+                .filter(peer -> recovery.getPeerStatus(peer.getName()).getCondition() == Condition.INTACT)
+                .max(Comparator.comparing(Peer::getProgress, Positions.ORDER))
+                .map(peer -> node.transferLeadershipTo(NodeNames.toPeerId(peer.getName()))
+                        .isOk())
+                .orElse(false);
+    }
+}

@@ -1,0 +1,170 @@
+package io.fenceq.store.raft.consensus;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
+import io.fenceq.transport.Addresses;
+import io.fenceq.transport.Connection;
+import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Handshake;
+import io.fenceq.transport.Purpose;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one group to its other replicas. Methods run on the event loop unless they say otherwise. */
+final class PeerNetwork implements ConnectionListener {
+    private static final int MAX_PEER_COUNT = 64;
+
+    /** Answers the requests of other replicas. */
+    interface RequestHandler {
+        /** {@code responder} must be called once, on any thread. */
+        void handleRequest(Peer sender, Message request, Consumer<Message> responder);
+    }
+
+    private final GroupContext context;
+    private final Supplier<Position> progressSupplier;
+    private final RequestHandler handler;
+    private final long incarnation = new SecureRandom().nextLong();
+    private final Map<String, Peer> peersByName = new ConcurrentHashMap<>();
+    private final Map<String, Connection> inboundConnectionsByName = new HashMap<>();
+    private boolean isClosed;
+
+    PeerNetwork(GroupContext context, Supplier<Position> progressSupplier, RequestHandler handler) {
+        this.context = context;
+        this.progressSupplier = progressSupplier;
+        this.handler = handler;
+        context.options().peers().forEach((name, address) -> peersByName.put(name, new Peer(this, name, address)));
+        peersByName.remove(context.getNodeName());
+    }
+
+    int getGroup() {
+        return context.group();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    Collection<Peer> getPeers() {
+        return peersByName.values();
+    }
+
+    /** May be called on any thread. */
+    @Nullable
+    Peer findPeer(String name) {
+        return peersByName.get(name);
+    }
+
+    /** May be called on any thread. Calls {@code callback} as {@link Peer#sendRequest} does. */
+    void sendRequest(String peerName, Message request, Consumer<Message> callback) {
+        Peer peer = findPeer(peerName);
+        if (peer == null) {
+            failRequest(peerName, callback);
+        } else {
+            context.runOnEventLoop(() -> peer.sendRequest(request, callback));
+        }
+    }
+
+    /** May be called on any thread. An {@link ErrorResponse} fails the future with an {@link IOException}. */
+    <M extends Message> CompletableFuture<M> callPeer(String peerName, Message request, Class<M> responseClass) {
+        CompletableFuture<M> result = new CompletableFuture<>();
+        sendRequest(peerName, request, response -> {
+            if (response instanceof ErrorResponse error) {
+                result.completeExceptionally(new IOException(error.getErrorMsg()));
+            } else {
+                result.complete(responseClass.cast(response));
+            }
+        });
+        return result;
+    }
+
+    void failRequest(String peerName, Consumer<Message> callback) {
+        context.runLater(() -> callback.accept(Envelope.createError("Node " + peerName + " is unreachable")));
+    }
+
+    Connection connect(String address, Peer peer) {
+        Handshake handshake =
+                new Handshake(Purpose.RAFT, context.group(), context.identity().getClusterId(), context.getNodeName());
+        return Connection.connect(context.eventLoop(), address, handshake, peer);
+    }
+
+    /** May be called on any thread. */
+    ByteBuf encodeFrame(long requestId, Message message) {
+        long clusterId = context.identity().getClusterId();
+        return new Envelope(requestId, clusterId, incarnation, progressSupplier.get(), message).encodeFrame();
+    }
+
+    /** Repeats the handshake's check, because either side can learn its cluster ID after the handshake. */
+    Envelope decodeFrame(ByteBuf frame) {
+        Envelope envelope = Envelope.decodeFrame(frame);
+        long clusterId = context.identity().getClusterId();
+        if (envelope.clusterId() != clusterId
+                && envelope.clusterId() != Handshake.UNKNOWN_CLUSTER_ID
+                && clusterId != Handshake.UNKNOWN_CLUSTER_ID) {
+            throw new IllegalStateException("The peer has clusterId " + envelope.clusterId() + ", not " + clusterId);
+        }
+        return envelope;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        Connection previous = inboundConnectionsByName.put(connection.getPeer().nodeName(), connection);
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    @Override
+    public void onFrame(Connection connection, ByteBuf frame) {
+        if (isClosed) {
+            connection.close();
+            return;
+        }
+        Envelope request = decodeFrame(frame);
+        long requestId = request.requestId();
+        Consumer<Message> responder = response -> connection.send(encodeFrame(requestId, response));
+        String name = connection.getPeer().nodeName();
+        if (request.message() instanceof StatusRequest status) {
+            learnAddress(name, status.getAddress());
+        }
+        Peer sender = findPeer(name);
+        if (sender == null) {
+            responder.accept(Envelope.createError("Node " + name + " is not known yet"));
+            return;
+        }
+        sender.recordProgress(request);
+        handler.handleRequest(sender, request.message(), responder);
+    }
+
+    /** A configured address takes precedence over the one that a peer announces. */
+    private void learnAddress(String name, String address) {
+        if (!context.options().peers().containsKey(name) && peersByName.size() < MAX_PEER_COUNT) {
+            NodeNames.checkName(name);
+            Addresses.parseAddress(address);
+            peersByName
+                    .computeIfAbsent(name, key -> new Peer(this, name, address))
+                    .setAddress(address);
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, String reason) {
+        inboundConnectionsByName.values().remove(connection);
+    }
+
+    void close() {
+        isClosed = true;
+        getPeers().forEach(Peer::close);
+        inboundConnectionsByName.values().forEach(Connection::close);
+    }
+}

@@ -1,0 +1,140 @@
+package io.fenceq.store.raft.consensus;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Packs commands into log entries, on the event loop. An idle group appends a command within the same loop iteration.
+ * While {@link #MAX_ENTRIES_IN_FLIGHT} entries are unapplied, commands wait and then share one entry, so the Raft
+ * library's cost per entry does not grow with the load.
+ *
+ * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands.
+ */
+final class ProposalBatcher<R> {
+    static final byte COMMANDS_ENTRY = 1;
+    static final byte CHECKSUM_ENTRY = 2;
+
+    private static final int MAX_ENTRIES_IN_FLIGHT = Integer.getInteger("inflight", 2);
+    /** A larger command gets an entry of its own. */
+    private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+    private static final long MAX_WAITING_BYTES = 64 << 20;
+    /** Charged for each waiting command in addition to its length, so that empty commands are limited too. */
+    private static final int PROPOSAL_OVERHEAD_BYTES = 128;
+
+    private record Proposal<R>(ByteBuffer command, ProposalCallback<R> callback) {}
+
+    private final GroupContext context;
+    private final Leadership leadership;
+    private final Consumer<Task> appender;
+    private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
+    private final Runnable appendTask = this::appendEntries;
+    private long waitingBytes;
+    private int entriesInFlight;
+    private boolean isAppendScheduled;
+
+    ProposalBatcher(GroupContext context, Leadership leadership, Consumer<Task> appender) {
+        this.context = context;
+        this.leadership = leadership;
+        this.appender = appender;
+    }
+
+    void addProposal(ByteBuffer command, ProposalCallback<R> callback) {
+        if (!leadership.isLeader() || waitingBytes + command.remaining() > MAX_WAITING_BYTES) {
+            ProposalFailure failure = leadership.isLeader() ? ProposalFailure.OVERLOADED : ProposalFailure.NOT_LEADER;
+            context.runLater(() -> callback.onFailed(failure));
+            return;
+        }
+        waitingProposals.add(new Proposal<>(command, callback));
+        waitingBytes += command.remaining() + PROPOSAL_OVERHEAD_BYTES;
+        if (!isAppendScheduled && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+            isAppendScheduled = true;
+            context.runLater(appendTask);
+        }
+    }
+
+    /** Appends what the limit allows, or fails every waiting command if leadership has ended. */
+    void appendEntries() {
+        isAppendScheduled = false;
+        while (!waitingProposals.isEmpty() && !leadership.isLeader()) {
+            removeProposal().callback().onFailed(ProposalFailure.NOT_LEADER);
+        }
+        while (!waitingProposals.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+            appendEntry();
+        }
+    }
+
+    private void appendEntry() {
+        int entryBytes = 1;
+        int commandCount = 0;
+        for (Proposal<R> proposal : waitingProposals) {
+            int commandBytes = Integer.BYTES + proposal.command().remaining();
+            if (commandCount > 0 && entryBytes + commandBytes > MAX_ENTRY_BYTES) {
+                break;
+            }
+            entryBytes += commandBytes;
+            commandCount++;
+        }
+        ByteBuffer entry = ByteBuffer.allocate(entryBytes).put(COMMANDS_ENTRY);
+        Batch batch = new Batch(commandCount);
+        for (int i = 0; i < commandCount; i++) {
+            Proposal<R> proposal = removeProposal();
+            entry.putInt(proposal.command().remaining()).put(proposal.command().duplicate());
+            batch.callbacks.add(proposal.callback());
+        }
+        entriesInFlight++;
+        appender.accept(new Task(entry.flip(), batch, leadership.getTerm()));
+    }
+
+    private Proposal<R> removeProposal() {
+        Proposal<R> proposal = waitingProposals.remove();
+        waitingBytes -= proposal.command().remaining() + PROPOSAL_OVERHEAD_BYTES;
+        return proposal;
+    }
+
+    /** The proposals of one entry. The apply thread adds a result for each, and then runs the closure. */
+    final class Batch implements Closure {
+        private final List<ProposalCallback<R>> callbacks;
+        private final List<R> results;
+
+        private Batch(int commandCount) {
+            callbacks = new ArrayList<>(commandCount);
+            results = new ArrayList<>(commandCount);
+        }
+
+        void addResult(R result) {
+            results.add(result);
+        }
+
+        @Override
+        public void run(Status status) {
+            context.runLater(() -> {
+                entriesInFlight--;
+                appendEntries();
+                for (int i = 0; i < callbacks.size(); i++) {
+                    if (status.isOk()) {
+                        callbacks.get(i).onApplied(results.get(i));
+                    } else {
+                        callbacks.get(i).onFailed(classifyFailure(status));
+                    }
+                }
+            });
+        }
+
+        /** The library reports EBUSY only for entries that it did not append. */
+        private ProposalFailure classifyFailure(Status status) {
+            if (status.getRaftError() != RaftError.EBUSY) {
+                return ProposalFailure.OUTCOME_UNKNOWN;
+            }
+            return leadership.isLeader() ? ProposalFailure.OVERLOADED : ProposalFailure.NOT_LEADER;
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package io.fenceq.store.raft.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.entity.Task;
+import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumRequest;
+import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumResponse;
+import io.fenceq.store.raft.consensus.ConsensusProto.OpenCheckpointRequest;
+import io.fenceq.store.raft.consensus.ConsensusProto.ReadCheckpointRequest;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
+import io.fenceq.transport.TransportServer.Assignment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of one Raft group: assembles its parts, routes its requests, and starts and stops it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both outcomes.
+final class RaftGroup<R> implements ReplicatedLog<R> {
+    static final int TICK_MILLIS = 100;
+
+    private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
+
+    private record Running(RaftNode node, GroupMaintenance maintenance) {}
+
+    private final GroupContext context;
+    private final ReplicatedStateMachine<R> stateMachine;
+    private final Leadership leadership;
+    private final ProposalBatcher<R> batcher;
+    private final StateChecksums checksums = new StateChecksums();
+    private final CheckpointServer checkpoints;
+    private final Recovery recovery;
+    private final PeerNetwork network;
+    private volatile @Nullable Running running;
+    private volatile boolean isHalted;
+    private CompletableFuture<?> nodeStart = CompletableFuture.completedFuture(null);
+    private @Nullable Future<?> ticker;
+
+    /** Opens and verifies the group's files. */
+    RaftGroup(GroupContext context, ReplicatedStateMachine<R> stateMachine) throws IOException {
+        this.context = context;
+        this.stateMachine = stateMachine;
+        this.leadership = new Leadership(context);
+        this.batcher = new ProposalBatcher<>(context, leadership, this::appendEntry);
+        this.checkpoints = new CheckpointServer(context, stateMachine);
+        Disk.deleteDirectory(CheckpointCopier.getDirectory(context));
+        this.recovery = new Recovery(context, stateMachine.getAppliedIndex(), this::startNode);
+        this.network = new PeerNetwork(context, recovery::getDurableProgress, this::handleRequest);
+        leadership.addListener(batcher::appendEntries);
+    }
+
+    Assignment getAssignment() {
+        return new Assignment(context.eventLoop(), network);
+    }
+
+    void start() {
+        context.runLater(() -> ticker =
+                context.eventLoop().scheduleWithFixedDelay(this::onTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private void onTick() {
+        IoAction tick = () -> {
+            network.getPeers().forEach(Peer::maintainConnection);
+            recovery.onTick(network);
+            Running current = running;
+            if (current != null) {
+                current.maintenance().onTick();
+            }
+        };
+        tick.runOrReport("Maintaining group " + context.group(), context.onFatalError());
+    }
+
+    private void startNode(GroupStorage storage) {
+        IoAction start = () -> {
+            RaftNode node = new RaftNode(context, storage, recovery, network);
+            // A group of one elects this node inside start(). The lock delays that news until running is set.
+            Running started =
+                    new Running(node, new GroupMaintenance(context, node, recovery, network, leadership, checkpoints));
+            synchronized (leadership) {
+                node.start(new EntryApplier<>(context, storage, stateMachine, leadership, checksums));
+                running = started;
+            }
+        };
+        nodeStart = CompletableFuture.runAsync(
+                () -> start.runOrReport("Starting group " + context.group(), context.onFatalError()),
+                context.workers());
+    }
+
+    private void handleRequest(Peer sender, Message request, Consumer<Message> responder) {
+        Running current = running;
+        if (request instanceof StatusRequest) {
+            responder.accept(recovery.createStatusFor(sender));
+        } else if (current == null || isHalted) {
+            responder.accept(Envelope.createError("Node " + context.getNodeName() + " is not running"));
+        } else if (request instanceof OpenCheckpointRequest) {
+            context.respondOnWorker(() -> checkpoints.openCheckpoint(sender.getName()), responder);
+        } else if (request instanceof ReadCheckpointRequest read) {
+            context.respondOnWorker(() -> checkpoints.readChunk(sender.getName(), read), responder);
+        } else if (request instanceof ChecksumRequest checksumRequest) {
+            respondWhenDone(
+                    checksums
+                            .getChecksum(checksumRequest.getIndex())
+                            .thenApply(checksum -> ChecksumResponse.newBuilder()
+                                    .setChecksum(checksum)
+                                    .build()),
+                    responder);
+        } else {
+            current.node().handleRequest(sender.getName(), request, responder);
+        }
+    }
+
+    private static void respondWhenDone(CompletableFuture<? extends Message> response, Consumer<Message> responder) {
+        response.whenComplete((message, failure) ->
+                responder.accept(failure == null ? message : Envelope.createError(failure.toString())));
+    }
+
+    private void appendEntry(Task task) {
+        requireNonNull(running).node().getLibraryNode().apply(task);
+    }
+
+    @Override
+    public void proposeCommand(ByteBuffer command, ProposalCallback<R> callback) {
+        if (command.remaining() > MAX_COMMAND_BYTES) {
+            throw new IllegalArgumentException(
+                    "command of " + command.remaining() + " bytes exceeds " + MAX_COMMAND_BYTES);
+        }
+        context.runOnEventLoop(() -> batcher.addProposal(command, callback));
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leadership.isLeader();
+    }
+
+    @Override
+    public @Nullable String getLeaderName() {
+        return leadership.getLeaderName();
+    }
+
+    @Override
+    public long getTerm() {
+        return leadership.getTerm();
+    }
+
+    @Override
+    public boolean canServeReads() {
+        return running != null && !isHalted && recovery.isIntact();
+    }
+
+    @Override
+    public void addLeadershipListener(Runnable listener) {
+        leadership.addListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<ChecksumReport> compareChecksums() {
+        Running current = running;
+        if (current == null || !isLeader()) {
+            return CompletableFuture.failedFuture(createNotLeaderException());
+        }
+        StateChecksums.IndexClosure done = new StateChecksums.IndexClosure();
+        appendEntry(new Task(ByteBuffer.wrap(new byte[] {ProposalBatcher.CHECKSUM_ENTRY}), done));
+        List<String> members = current.node().getStorage().createStatus().getMembersList();
+        return done.index.thenCompose(
+                index -> checksums.collectChecksums(index, context.getNodeName(), members, network));
+    }
+
+    private IllegalStateException createNotLeaderException() {
+        return new IllegalStateException("Node " + context.getNodeName() + " does not lead group " + context.group());
+    }
+
+    /** Hands leadership over. The future completes once another replica leads, or at a timeout, and never fails. */
+    CompletableFuture<Void> transferLeadership() {
+        CompletableFuture<Void> transfer = new CompletableFuture<>();
+        context.runLater(() -> {
+            leadership.addListener(() -> {
+                if (getLeaderName() != null) {
+                    transfer.complete(null);
+                }
+            });
+            Running current = running;
+            if (current == null
+                    || isHalted
+                    || !isLeader()
+                    || !current.maintenance().transferLeadership()) {
+                transfer.complete(null);
+            }
+        });
+        return transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Makes the replica silent, as if its process had ended. Does not block; may be called on any thread. */
+    void halt() {
+        isHalted = true;
+        context.runOnEventLoop(() -> {
+            if (ticker != null) {
+                ticker.cancel(false);
+            }
+            recovery.stopPolling();
+            network.close();
+            leadership.retire();
+        });
+    }
+
+    /** Waits for the Raft node to stop. Call it outside the event loop, after {@link #halt}. */
+    void stopNode() throws InterruptedException {
+        CompletableFuture.supplyAsync(() -> nodeStart, context.eventLoop())
+                .join()
+                .join();
+        Running current = running;
+        if (current != null) {
+            current.node().stop();
+        }
+    }
+
+    void closeFiles() throws IOException {
+        recovery.close();
+    }
+}

@@ -1,0 +1,181 @@
+package io.fenceq.store.raft.consensus;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The Raft library's node for one group, and the gate that its requests pass in both directions. */
+final class RaftNode {
+    private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
+
+    private final GroupContext context;
+    private final GroupStorage storage;
+    private final Recovery recovery;
+    private final PeerNetwork network;
+    private final ElectionPolicy electionPolicy;
+    private final EventLoopExecutor executor;
+    private final NodeImpl node;
+
+    RaftNode(GroupContext context, GroupStorage storage, Recovery recovery, PeerNetwork network) {
+        this.context = context;
+        this.storage = storage;
+        this.recovery = recovery;
+        this.network = network;
+        this.electionPolicy = new ElectionPolicy(context.getNodeName(), name -> {
+            Peer peer = network.findPeer(name);
+            return peer != null && peer.isConnected();
+        });
+        // The library keeps static registries by group ID. Requests are routed by connection, so the ID can be local.
+        String groupId = "group" + context.group() + "-" + INSTANCE_COUNT.incrementAndGet();
+        this.executor = new EventLoopExecutor(context);
+        ThreadPoolsFactory.registerThreadPool(groupId, executor);
+        PeerId peerId = NodeNames.toPeerId(context.getNodeName());
+        NodeManager.getInstance().addAddress(peerId.getEndpoint());
+        this.node = new NodeImpl(groupId, peerId);
+    }
+
+    /** Blocks, so call it outside the event loop. */
+    void start(EntryApplier<?> applier) throws IOException {
+        SnapshotStorage snapshots = new OnDemandSnapshots(context, storage, network);
+        RaftNodeOptions options = new RaftNodeOptions(context, storage, snapshots, this::sendRequest);
+        options.setFsm(applier);
+        if (!node.init(options)) {
+            throw new IOException("The Raft library refused the log in " + context.getDirectory());
+        }
+        options.setElectionPolicy(electionPolicy);
+        node.resetElectionTimeoutMs(RaftNodeOptions.ELECTION_CHECK_MILLIS);
+    }
+
+    NodeImpl getLibraryNode() {
+        return node;
+    }
+
+    GroupStorage getStorage() {
+        return storage;
+    }
+
+    private void sendRequest(String peerName, Message request, Consumer<Message> callback) {
+        if (request instanceof AppendEntriesRequest append) {
+            context.runOnEventLoop(() -> {
+                recovery.recordSentEntries(append);
+                network.sendRequest(peerName, request, callback);
+            });
+        } else if (request instanceof RequestVoteRequest vote) {
+            // The library treats a vote that is never answered like a rejected one.
+            if (recovery.isIntact() && admitCandidate(context.getNodeName(), vote)) {
+                network.sendRequest(
+                        peerName, request, response -> context.tryRunOnWorker(() -> callback.accept(response)));
+            }
+        } else {
+            network.sendRequest(peerName, request, callback);
+        }
+    }
+
+    private boolean admitCandidate(String candidate, RequestVoteRequest request) {
+        if (!request.getPreVote()) {
+            electionPolicy.setExpectedLeader(candidate);
+            return true;
+        }
+        int logComparison = Positions.ORDER.compare(Positions.getCandidateLastEntry(request), storage.getLastEntry());
+        return electionPolicy.admitPreVote(candidate, logComparison, System.nanoTime());
+    }
+
+    /** Runs on the event loop, and passes the requests that can wait for the disk to a worker. */
+    void handleRequest(String senderName, Message request, Consumer<Message> responder) {
+        RpcRequestClosure done = new ResponseClosure(responder);
+        if (request instanceof AppendEntriesRequest append) {
+            if (append.getTerm() >= storage.getTerm()) {
+                electionPolicy.setExpectedLeader(senderName);
+            }
+            Message response = node.handleAppendEntriesRequest(append, done);
+            if (response != null) {
+                responder.accept(response);
+            }
+        } else if (request instanceof RequestVoteRequest vote
+                && recovery.canVoteFor(vote)
+                && admitCandidate(senderName, vote)) {
+            context.respondOnWorker(
+                    () -> vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote),
+                    responder);
+        } else if (request instanceof TimeoutNowRequest timeoutNow && recovery.isIntact()) {
+            context.respondOnWorker(() -> node.handleTimeoutNowRequest(timeoutNow, done), done::sendResponse);
+        } else if (request instanceof InstallSnapshotRequest install) {
+            context.respondOnWorker(() -> node.handleInstallSnapshot(install, done), done::sendResponse);
+        } else {
+            done.sendResponse(Envelope.createError("Node " + context.getNodeName() + " abstains"));
+        }
+    }
+
+    /** Blocks, so call it outside the event loop, which must still be running. */
+    void stop() throws InterruptedException {
+        executor.allowBlockingTasks();
+        node.shutdown();
+        node.join();
+    }
+
+    private static final class ResponseClosure extends RpcRequestClosure {
+        private final Consumer<Message> responder;
+        private final AtomicBoolean hasResponded = new AtomicBoolean();
+
+        ResponseClosure(Consumer<Message> responder) {
+            super(null);
+            this.responder = responder;
+        }
+
+        @Override
+        public void sendResponse(Message response) {
+            if (hasResponded.compareAndSet(false, true)) {
+                responder.accept(response);
+            }
+        }
+    }
+
+    /**
+     * Runs the library's callbacks on the event loop, so that a new entry reaches the followers' sockets without passing
+     * through a pool. Only the callbacks of a shutdown block, and those get threads of their own.
+     */
+    private static final class EventLoopExecutor extends ThreadPoolExecutor {
+        private volatile @Nullable GroupContext context;
+
+        EventLoopExecutor(GroupContext context) {
+            super(
+                    0,
+                    Integer.MAX_VALUE,
+                    1,
+                    TimeUnit.SECONDS,
+                    new SynchronousQueue<>(),
+                    Threads.createFactory("raft-stop"));
+            this.context = context;
+        }
+
+        void allowBlockingTasks() {
+            context = null;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            GroupContext current = context;
+            if (current == null) {
+                super.execute(task);
+            } else {
+                current.runLater(task);
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.fenceq.store.raft;
+
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.consensus.ConsensusHost;
+import io.fenceq.store.raft.consensus.ConsensusOptions;
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.server.GroupReplica;
+import io.fenceq.store.raft.server.StoreServer;
+import io.fenceq.store.raft.state.GroupStateMachine;
+import io.fenceq.store.raft.state.StorageResources;
+import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.HandshakeException;
+import io.fenceq.transport.TransportServer;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node of the built-in store: a replica of every group, and one port for its peers and clients. */
+public final class StoreNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreNode.class);
+
+    /** Closed in reverse order of creation. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private StoreNode() {}
+
+    /**
+     * Opens or creates the data directory and starts to listen. An empty node serves nothing until its cluster is
+     * initialized; see {@link io.fenceq.store.raft.client.StoreAdmin#initializeCluster}.
+     *
+     * @param onFatalError called, on any thread, after a disk error or corrupt data; the process should then exit
+     * @throws IOException with a one-line message, for example if the port or the directory is in use
+     */
+    public static StoreNode start(StoreNodeOptions options, Consumer<Throwable> onFatalError) throws IOException {
+        StoreNode node = new StoreNode();
+        try {
+            node.openResources(options, onFatalError);
+            return node;
+        } catch (IOException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    /** Transfers the node's leaderships to its peers, and waits until everything is closed. */
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception e) {
+                LOG.warn("Failed to close a part of the store node", e);
+            }
+        }
+    }
+
+    private void openResources(StoreNodeOptions options, Consumer<Throwable> onFatalError) throws IOException {
+        Path path = options.dataDirectory();
+        DataDirectory directory = addResource(DataDirectory.lock(path));
+        StorageResources storage =
+                addResource(new StorageResources(options.memoryBudgetBytes(), options.groupCount(), path));
+        List<GroupStateMachine> states = new ArrayList<>();
+        for (int group = 0; group < options.groupCount(); group++) {
+            states.add(addResource(GroupStateMachine.open(path.resolve("state").resolve("group-" + group), storage)));
+        }
+        // Clients and Raft peers share one thread, so a request and its reply need no hand-off to reach the log.
+        EventLoop eventLoop = EventLoops.createEventLoop("fenceq-store");
+        addResource(() -> EventLoops.stopEventLoop(eventLoop));
+        ConsensusOptions consensusOptions = new ConsensusOptions(
+                path.resolve("raft"),
+                options.nodeName(),
+                options.addressByNodeName(),
+                options.groupCount(),
+                "shardCount=" + options.shardCount());
+        ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
+                consensusOptions, states, Collections.nCopies(states.size(), eventLoop), onFatalError));
+
+        List<GroupReplica> groups = IntStream.range(0, options.groupCount())
+                .mapToObj(group -> new GroupReplica(
+                        consensus.getLog(group),
+                        states.get(group)::read,
+                        states.get(group)::getAppliedIndex,
+                        shard -> shard < options.shardCount() && getGroup(shard, options) == group))
+                .toList();
+        Host host = new Host(options, consensus, directory);
+        StoreServer server = addResource(new StoreServer(eventLoop, host, groups, options.writeTimeouts()));
+        addResource(TransportServer.bind(
+                eventLoop,
+                options.listenAddress(),
+                host::getClusterId,
+                options.nodeName(),
+                peer -> switch (peer.purpose()) {
+                    case RAFT -> consensus.acceptConnection(peer);
+                    case STORE_CLIENT -> server.acceptConnection(peer);
+                    case BROKER_PEER ->
+                        throw new HandshakeException(options.nodeName() + " is a store node, not a broker");
+                }));
+        // The leadership transfer needs the connections, so the consensus host closes first.
+        resources.remove(consensus);
+        addResource(consensus);
+        if (options.writeTimeouts().rate() > 0) LOG.warn("Fault injection is on: {}", options.writeTimeouts());
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    /** Part of the disk format: rows stay in the group that this function gave their shard. */
+    private static int getGroup(int shard, StoreNodeOptions options) {
+        return shard % options.groupCount();
+    }
+
+    private record Host(StoreNodeOptions options, ConsensusHost<?> consensus, DataDirectory directory)
+            implements StoreServer.Host {
+        @Override
+        public String getNodeName() {
+            return options.nodeName();
+        }
+
+        @Override
+        public long getClusterId() {
+            return consensus.getClusterId();
+        }
+
+        @Override
+        public ClusterDescription describeCluster() {
+            List<Integer> groupByShard = IntStream.range(0, options.shardCount())
+                    .mapToObj(shard -> getGroup(shard, options))
+                    .toList();
+            return new ClusterDescription(
+                    new StoreLayout(getClusterId(), options.groupCount(), groupByShard),
+                    List.copyOf(options.addressByNodeName().values()));
+        }
+
+        @Override
+        public void initializeCluster() {
+            consensus.initializeCluster();
+        }
+
+        @Override
+        public boolean isSpaceLow() {
+            return directory.isSpaceLow();
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.fenceq.store.raft;
+
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.server.WriteTimeouts;
+import io.fenceq.store.raft.state.StorageResources;
+import io.fenceq.transport.Addresses;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The settings of one store node. Invalid values throw {@link IllegalArgumentException}.
+ *
+ * @param dataDirectory holds all of the node's state
+ * @param addressByNodeName host:port of every replica, this one included, as brokers and other replicas reach it
+ * @param listenAddress host:port; by default the node's own entry in {@code addressByNodeName}
+ * @param shardCount fixed at initialization, and equal on all nodes
+ * @param groupCount the number of Raft groups; fixed at initialization, and equal on all nodes
+ */
+public record StoreNodeOptions(
+        Path dataDirectory,
+        String nodeName,
+        Map<String, String> addressByNodeName,
+        String listenAddress,
+        int shardCount,
+        int groupCount,
+        long memoryBudgetBytes,
+        WriteTimeouts writeTimeouts) {
+    public static final int DEFAULT_SHARD_COUNT = 1024;
+
+    /** More groups apply commits in parallel, but each has its own fsyncs and messages (journal/transport.md). */
+    public static final int DEFAULT_GROUP_COUNT = 1;
+
+    private static final int MAX_GROUP_COUNT = 64;
+
+    public StoreNodeOptions {
+        addressByNodeName = Collections.unmodifiableMap(new TreeMap<>(addressByNodeName));
+        getOwnAddress(nodeName, addressByNodeName);
+        addressByNodeName.values().forEach(Addresses::parseAddress);
+        Addresses.parseAddress(listenAddress);
+        if (Set.copyOf(addressByNodeName.values()).size() != addressByNodeName.size()) {
+            throw new IllegalArgumentException("store nodes must have distinct addresses: " + addressByNodeName);
+        }
+        requireRange("shardCount", shardCount, WriteCodec.MAX_SHARD_COUNT);
+        requireRange("groupCount", groupCount, MAX_GROUP_COUNT);
+    }
+
+    public static StoreNodeOptions of(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                getOwnAddress(nodeName, addressByNodeName),
+                DEFAULT_SHARD_COUNT,
+                DEFAULT_GROUP_COUNT,
+                StorageResources.DEFAULT_MEMORY_BUDGET_BYTES,
+                WriteTimeouts.NONE);
+    }
+
+    public StoreNodeOptions withListenAddress(String address) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                address,
+                shardCount,
+                groupCount,
+                memoryBudgetBytes,
+                writeTimeouts);
+    }
+
+    public StoreNodeOptions withShardCount(int count) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                listenAddress,
+                count,
+                groupCount,
+                memoryBudgetBytes,
+                writeTimeouts);
+    }
+
+    public StoreNodeOptions withGroupCount(int count) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                listenAddress,
+                shardCount,
+                count,
+                memoryBudgetBytes,
+                writeTimeouts);
+    }
+
+    public StoreNodeOptions withMemoryBudgetBytes(long bytes) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                listenAddress,
+                shardCount,
+                groupCount,
+                bytes,
+                writeTimeouts);
+    }
+
+    /** Turns on fault injection; see {@link WriteTimeouts}. */
+    public StoreNodeOptions withWriteTimeouts(double rate, long timeoutMillis) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                listenAddress,
+                shardCount,
+                groupCount,
+                memoryBudgetBytes,
+                new WriteTimeouts(rate, timeoutMillis));
+    }
+
+    private static String getOwnAddress(String nodeName, Map<String, String> addressByNodeName) {
+        String address = addressByNodeName.get(nodeName);
+        if (address == null) {
+            throw new IllegalArgumentException(
+                    "the store nodes " + addressByNodeName.keySet() + " must include this node, " + nodeName);
+        }
+        return address;
+    }
+
+    private static void requireRange(String name, int value, int max) {
+        if (value < 1 || value > max) throw new IllegalArgumentException(name + " must be 1 to " + max + ": " + value);
+    }
+}

@@ -1,0 +1,34 @@
+package io.fenceq.store.raft;
+
+import io.fenceq.store.Store;
+import io.fenceq.store.testing.StoreConformanceSuite;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftStoreConformanceTest extends StoreConformanceSuite {
+    private StoreCluster cluster;
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws Exception {
+        cluster = new StoreCluster(directory, options -> options);
+        cluster.startAndInitialize();
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Override
+    protected Store connect() throws Exception {
+        return cluster.connect();
+    }
+
+    @Override
+    protected Executor getStoreThread() {
+        return cluster.clientLoop;
+    }
+}

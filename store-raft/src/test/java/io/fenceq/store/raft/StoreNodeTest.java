@@ -1,0 +1,148 @@
+package io.fenceq.store.raft;
+
+import static io.fenceq.store.raft.StoreCluster.NODE_NAMES;
+import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.primitives.Longs;
+import io.fenceq.store.Member;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.testing.BlockingStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreNodeTest {
+    private static final int SHARD = 0;
+    private static final long OWNER = 7;
+    private static final byte[] LATEST_KEY = {1};
+    private static final Member MEMBER = new Member("broker", 1, "127.0.0.1:1", "127.0.0.1:2", false);
+
+    @TempDir
+    private Path directory;
+
+    private long lastSequence;
+
+    @Test
+    void keepsCommitsAndRaisesViewVersionsAcrossALeaderKillAndAKillOfAllNodes() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            for (String name : NODE_NAMES) cluster.startProcess(name);
+            StoreAdmin.initializeCluster(cluster.getAddresses().get(0), TIMEOUT);
+            BlockingStore store = connectAndAcquire(cluster);
+            commitRows(store, 20);
+            long firstVersion = store.sendHeartbeatsUntil(MEMBER, view -> true).version();
+
+            String leaderName = StoreAdmin.findLeaderName(cluster.getAddresses(), 0, TIMEOUT);
+            cluster.killProcess(leaderName);
+            commitRows(store, 20);
+            long secondVersion = store.sendHeartbeatsUntil(MEMBER, view -> true).version();
+            assertTrue(secondVersion > firstVersion);
+
+            for (String name : NODE_NAMES) {
+                if (!name.equals(leaderName)) cluster.killProcess(name);
+            }
+            for (String name : NODE_NAMES) cluster.startNode(name);
+            assertAllRowsPresent(store);
+            commitRows(store, 1);
+            assertTrue(store.sendHeartbeatsUntil(MEMBER, view -> true).version() > secondVersion);
+            assertEquals(
+                    store.callOnStoreThread(Store::getLayout), cluster.connect().getLayout());
+        }
+    }
+
+    @Test
+    void appliesEachCommitOnceUnderInjectedTimeoutsAndARollingRestart() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, options -> options.withWriteTimeouts(0.3, 10))) {
+            cluster.startAndInitialize();
+            BlockingStore store = connectAndAcquire(cluster);
+            for (String name : NODE_NAMES) {
+                commitRows(store, 30);
+                cluster.stopNode(name);
+                commitRows(store, 10);
+                cluster.startNode(name);
+            }
+            assertAllRowsPresent(store);
+        }
+    }
+
+    @Test
+    void refusesInitializationWhileANodeIsMissing() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startNode("store-0");
+            cluster.startNode("store-1");
+            String address = cluster.getAddresses().get(0);
+            assertThrows(IOException.class, () -> StoreAdmin.initializeCluster(address, Duration.ofSeconds(1)));
+            assertEquals(0, StoreAdmin.getStatus(address, TIMEOUT).clusterId());
+        }
+    }
+
+    @Test
+    void explainsEachStartFailureInOneLine() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            StoreNodeOptions running = cluster.getOptions("store-0");
+            assertStartFails(running, "another store node is using the data directory");
+            assertStartFails(
+                    StoreNodeOptions.of(directory.resolve("other"), "store-0", running.addressByNodeName()),
+                    "cannot listen on");
+            Path belowFile = Files.createFile(directory.resolve("file")).resolve("data");
+            assertStartFails(
+                    StoreNodeOptions.of(belowFile, "store-0", running.addressByNodeName()),
+                    "cannot write to the data directory");
+            cluster.stopNode("store-0");
+            assertStartFails(running.withShardCount(8), "shardCount");
+            assertStartFails(running.withGroupCount(3), "groupCount");
+            cluster.startNode("store-0");
+        }
+    }
+
+    private static void assertStartFails(StoreNodeOptions options, String expectedText) {
+        String message = assertThrows(IOException.class, () -> StoreNode.start(options, error -> {}))
+                .getMessage();
+        assertTrue(message.contains(expectedText) && !message.contains("\n"), message);
+    }
+
+    private static BlockingStore connectAndAcquire(StoreCluster cluster) throws Exception {
+        BlockingStore store = new BlockingStore(cluster.connect(), cluster.clientLoop);
+        assertInstanceOf(
+                WriteResult.Acquired.class, store.write(new WriteOperation.AcquireLease(SHARD, OWNER, 0, "broker", 1)));
+        return store;
+    }
+
+    /** Each commit adds a row, and overwrites {@link #LATEST_KEY}, which would expose a late repeat. */
+    private void commitRows(BlockingStore store, int commitCount) {
+        for (int index = 0; index < commitCount; index++) {
+            byte[] sequenceBytes = Longs.toByteArray(++lastSequence);
+            Mutations.Builder mutations = new Mutations.Builder();
+            mutations.put(sequenceBytes, sequenceBytes, Mutations.NEVER_EXPIRES);
+            mutations.put(LATEST_KEY, sequenceBytes, Mutations.NEVER_EXPIRES);
+            assertEquals(
+                    new WriteResult.Committed(lastSequence),
+                    store.write(new WriteOperation.Commit(SHARD, OWNER, 1, lastSequence, 0, mutations.build())));
+        }
+    }
+
+    private void assertAllRowsPresent(BlockingStore store) {
+        ReadOperation scan = new ReadOperation.Scan(SHARD, 1, lastSequence, new byte[0], new byte[] {2}, 1000, 1 << 20);
+        List<ReadResult.Row> rows =
+                assertInstanceOf(ReadResult.Rows.class, store.read(scan)).rows();
+        assertEquals(lastSequence + 1, rows.size());
+        assertArrayEquals(
+                Longs.toByteArray(lastSequence), rows.get(rows.size() - 1).value());
+    }
+}

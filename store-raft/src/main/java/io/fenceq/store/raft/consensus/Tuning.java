@@ -7,7 +7,7 @@ package io.fenceq.store.raft.consensus;
  * @param snapshotIntervalBytes the log bytes between two truncations; the log keeps one to two such intervals
  */
 record Tuning(Disk disk, int segmentBytes, long snapshotIntervalBytes) {
-    static final Tuning DEFAULTS = new Tuning(new Disk(), 32 << 20, 256 << 20);
+    static final Tuning DEFAULTS = new Tuning(SlowDisk.createConfiguredDisk(), 32 << 20, 256 << 20);
 
     /** The log that a leader keeps for a follower that is down or behind. */
     long getMaxBytesForLaggingFollower() {

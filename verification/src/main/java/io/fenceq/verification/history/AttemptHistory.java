@@ -23,6 +23,7 @@ public final class AttemptHistory {
 
     boolean isCompletionSent;
     boolean isCompletionApplied;
+    boolean isDeadLetterSent;
 
     /** A completion got STALE_ATTEMPT, so no completion of this attempt has taken effect or ever will. */
     boolean isSuperseded;
@@ -42,8 +43,28 @@ public final class AttemptHistory {
         this.firstReceivedNanos = firstReceivedNanos;
     }
 
+    public TaskHistory getTask() {
+        return task;
+    }
+
     boolean mayHaveFinishedTask() {
-        return isCompletionSent && !isSuperseded;
+        return (isCompletionSent && !isSuperseded) || isDeadLetterSent;
+    }
+
+    boolean isLeasedAt(long nanos) {
+        return !task.isRestored && nanos < guaranteedUntilNanos && nanos < returnSentNanos;
+    }
+
+    /** Checks that this attempt could have been superseded by {@code supersededNanos}. */
+    void checkSuccession(long supersededNanos, ViolationLog violations) {
+        if (isLeasedAt(supersededNanos)) {
+            violations.addViolation(
+                    ViolationType.CONCURRENT_LEASE, "superseded while attempt " + number + " was leased", task);
+        }
+        if (returnConfirmedNanos != NEVER && supersededNanos < retryNotBeforeNanos) {
+            violations.addViolation(
+                    ViolationType.EARLY_HAND_OUT, "retried while attempt " + number + " delayed or blocked it", task);
+        }
     }
 
     @Override

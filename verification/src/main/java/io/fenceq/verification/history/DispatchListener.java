@@ -10,6 +10,9 @@ public interface DispatchListener {
      */
     void onFirstHandOut(TaskDescription task, long runnableNanos, long receivedNanos, boolean hasWaitedForPredecessor);
 
+    /** {@code task} will never be handed out, because an operator cancelled it. */
+    void onCancelledBeforeHandOut(TaskDescription task);
+
     /** A task became known to be finished. Called once per task. */
     void onTaskFinished(long nowNanos);
 }

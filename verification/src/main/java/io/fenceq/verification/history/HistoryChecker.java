@@ -1,6 +1,5 @@
 package io.fenceq.verification.history;
 
-import static io.fenceq.verification.history.ViolationType.ACCEPTED_STALE_RECEIPT;
 import static io.fenceq.verification.history.ViolationType.APPLIED_REFUSED_REQUEST;
 import static io.fenceq.verification.history.ViolationType.CONCURRENT_LEASE;
 import static io.fenceq.verification.history.ViolationType.CORRUPTED_TASK;
@@ -10,14 +9,8 @@ import static io.fenceq.verification.history.ViolationType.EARLY_HAND_OUT;
 import static io.fenceq.verification.history.ViolationType.LOST_TASK;
 import static io.fenceq.verification.history.ViolationType.REDELIVERED_FINISHED_TASK;
 import static io.fenceq.verification.history.ViolationType.SKIPPED_TASK;
-import static io.fenceq.verification.history.ViolationType.WRONG_STATUS;
 
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
-import io.fenceq.protocol.v1.Queue;
-import io.fenceq.protocol.v1.TaskCounts;
-import io.fenceq.protocol.v1.TaskState;
-import io.fenceq.protocol.v1.TaskStatus;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -31,31 +24,15 @@ import org.jspecify.annotations.Nullable;
  * that it runs at nearly the rate of the servers' clocks.
  */
 public final class HistoryChecker {
-    /** Allows for servers that count whole milliseconds. */
-    private static final long ROUNDING_TOLERANCE_NANOS = 3_000_000;
-
-    /** Allows for a server's clock that runs 1% faster than the checker's. */
-    private static final long MIN_NANOS_PER_SERVER_MILLI = 990_000;
-
-    /** A pending GetQueue request. */
-    public static final class WatermarkRequest {
-        private final int queueIndex;
-        private final long sentNanos;
-        private final List<PartitionHistory.Floor> floors;
-
-        private WatermarkRequest(int queueIndex, long sentNanos, List<PartitionHistory.Floor> floors) {
-            this.queueIndex = queueIndex;
-            this.sentNanos = sentNanos;
-            this.floors = floors;
-        }
-    }
-
     private final ViolationLog violations = new ViolationLog();
     private final LongAdder unverifiedHandOutCount = new LongAdder();
     private final LongSupplier clock;
     private final DispatchListener listener;
     private final FinishedTasks finishedTasks;
     private final TaskTable tasks;
+    private final ReceiptChecker receipts;
+    private final ReadChecker reads;
+    private final OperatorChecker operations;
 
     /** {@code finishedTaskCapacity} is the number of finished tasks that are remembered, at 32 bytes each. */
     public HistoryChecker(
@@ -68,6 +45,21 @@ public final class HistoryChecker {
         this.listener = listener;
         this.finishedTasks = new FinishedTasks(finishedTaskCapacity);
         this.tasks = new TaskTable(queueCount, partitionCount, finishedTasks, violations, listener);
+        this.receipts = new ReceiptChecker(tasks, violations, clock);
+        this.reads = new ReadChecker(tasks, violations, clock);
+        this.operations = new OperatorChecker(tasks, violations, clock);
+    }
+
+    public ReceiptChecker getReceipts() {
+        return receipts;
+    }
+
+    public ReadChecker getReads() {
+        return reads;
+    }
+
+    public OperatorChecker getOperations() {
+        return operations;
     }
 
     public ViolationLog getViolations() {
@@ -92,14 +84,15 @@ public final class HistoryChecker {
                 violations.addViolation(DUPLICATED_TASK, "a repeated enqueue was accepted as new", task);
             }
             task.acknowledgedNanos = Math.min(task.acknowledgedNanos, clock.getAsLong());
-            tasks.recordTaskId(task, response.getPartition(), response.getTaskId());
+            tasks.recordTaskId(
+                    task.selectByTaskId(response.getTaskId()), response.getPartition(), response.getTaskId());
         }
     }
 
     /** Records the final failure of the first enqueue of {@code task}, before its ordering key is resumed. */
     public void recordEnqueueFailed(TaskHistory task, boolean isOutcomeUnknown) {
         synchronized (task.lock) {
-            task.hasEnqueueFailed = true;
+            task.hasUndefinedOrder = true;
             if (isOutcomeUnknown) {
                 return;
             }
@@ -136,7 +129,8 @@ public final class HistoryChecker {
             } else if (handOut.attempt() > task.finalAttemptLimit || handOut.requestSentNanos() > task.finishedNanos) {
                 violations.addViolation(REDELIVERED_FINISHED_TASK, "attempt " + handOut.attempt(), task);
             }
-            if (task.highestAttempt == null && !task.isRestored) {
+            operations.checkNotHeld(task);
+            if (task.highestAttempt == null && !task.isRestored && task.attemptBeforeRedrive == 0) {
                 recordFirstHandOut(task, nowNanos);
             }
             return recordAttempt(task, handOut, nowNanos);
@@ -159,7 +153,7 @@ public final class HistoryChecker {
 
     private void recordFirstHandOut(TaskHistory task, long nowNanos) {
         TaskDescription description = task.description;
-        if (nowNanos < addServerMillis(task.calledNanos, description.delayMillis())) {
+        if (nowNanos < ServerTime.addMillis(task.calledNanos, description.delayMillis())) {
             violations.addViolation(EARLY_HAND_OUT, "delayMillis is " + description.delayMillis(), task);
         }
         long dueNanos = description.scheduledNanos() + description.delayMillis() * 1_000_000;
@@ -184,203 +178,20 @@ public final class HistoryChecker {
         // No lease starts before its enqueue, whatever the server says.
         long startNanos = Math.max(handOut.leaseStartNanos(), task.calledNanos);
         attempt.guaranteedUntilNanos =
-                Math.max(attempt.guaranteedUntilNanos, addServerMillis(startNanos, handOut.leaseMillis()));
+                Math.max(attempt.guaranteedUntilNanos, ServerTime.addMillis(startNanos, handOut.leaseMillis()));
 
         long supersededNanos = task.findSupersededNanos(attempt.number);
-        if (handOut.requestSentNanos() > supersededNanos || isLeasedAt(attempt, supersededNanos)) {
+        if (attempt.number <= task.attemptBeforeRedrive
+                || handOut.requestSentNanos() > supersededNanos
+                || attempt.isLeasedAt(supersededNanos)) {
             violations.addViolation(DECREASED_ATTEMPT, "attempt " + attempt.number + " followed a higher one", task);
         }
         if (isNew) {
             for (var lower = attempt.lowerAttempt; lower != null; lower = lower.lowerAttempt) {
-                checkSuccession(lower, nowNanos);
+                lower.checkSuccession(nowNanos, violations);
             }
         }
         return attempt;
-    }
-
-    /** Checks that {@code attempt} could have been superseded by {@code supersededNanos}. */
-    private void checkSuccession(AttemptHistory attempt, long supersededNanos) {
-        if (isLeasedAt(attempt, supersededNanos)) {
-            violations.addViolation(
-                    CONCURRENT_LEASE, "superseded while attempt " + attempt.number + " was leased", attempt.task);
-        }
-        if (attempt.returnConfirmedNanos != TaskHistory.NEVER && supersededNanos < attempt.retryNotBeforeNanos) {
-            violations.addViolation(
-                    EARLY_HAND_OUT, "retried within the delay of attempt " + attempt.number, attempt.task);
-        }
-    }
-
-    private static boolean isLeasedAt(AttemptHistory attempt, long nanos) {
-        return !attempt.task.isRestored && nanos < attempt.guaranteedUntilNanos && nanos < attempt.returnSentNanos;
-    }
-
-    /** Returns the earliest time at which a server's timer of {@code millis}, set after {@code nanos}, can fire. */
-    private static long addServerMillis(long nanos, long millis) {
-        return nanos + millis * MIN_NANOS_PER_SERVER_MILLI - ROUNDING_TOLERANCE_NANOS;
-    }
-
-    // ---- Requests with a receipt ----
-
-    public void recordCompletionSent(AttemptHistory attempt) {
-        TaskHistory task = attempt.task;
-        synchronized (task.lock) {
-            long nowNanos = clock.getAsLong();
-            tasks.applyAckWatermark(task, nowNanos, SKIPPED_TASK);
-            if (!attempt.isCompletionSent && !task.isFinished()) {
-                task.key.releaseSentNanos = nowNanos;
-            }
-            attempt.isCompletionSent = true;
-        }
-    }
-
-    public void recordCompletionAccepted(AttemptHistory attempt, long sentNanos, boolean isDuplicate) {
-        TaskHistory task = attempt.task;
-        synchronized (task.lock) {
-            boolean isStaleAttempt = attempt.isSuperseded
-                    || attempt.returnConfirmedNanos != TaskHistory.NEVER
-                    || task.findSupersededNanos(attempt.number) != TaskHistory.NEVER
-                    || (task.completedAttempt != 0 && task.completedAttempt != attempt.number);
-            if (isStaleAttempt) {
-                reportStaleReceipt("completion of a stale attempt", attempt);
-            } else if (!isDuplicate && (attempt.isCompletionApplied || sentNanos > task.finishedNanos)) {
-                reportStaleReceipt("completion of a finished task", attempt);
-            } else if (!isDuplicate
-                    && task.partition != null
-                    && task.partition.isEpochStale(attempt.lastReceiptNanos, sentNanos)) {
-                reportStaleReceipt("completion with the epoch of an earlier owner", attempt);
-            }
-            attempt.isCompletionApplied |= !isDuplicate;
-            task.completedAttempt = attempt.number;
-            tasks.finishTask(task, clock.getAsLong());
-        }
-    }
-
-    /** Records that a completion was answered with STALE_ATTEMPT. */
-    public void recordCompletionRejected(AttemptHistory attempt) {
-        TaskHistory task = attempt.task;
-        synchronized (task.lock) {
-            attempt.isSuperseded = true;
-            if (task.completedAttempt == attempt.number
-                    || (task.isFinished() && task.finalAttemptLimit == attempt.number)) {
-                violations.addViolation(
-                        APPLIED_REFUSED_REQUEST,
-                        "only attempt " + attempt.number + " can have finished the task, but it was rejected as stale",
-                        task);
-            }
-        }
-    }
-
-    public void recordExtensionAccepted(AttemptHistory attempt, long sentNanos, long leaseMillis) {
-        TaskHistory task = attempt.task;
-        synchronized (task.lock) {
-            long supersededNanos = task.findSupersededNanos(attempt.number);
-            attempt.lastReceiptNanos = clock.getAsLong();
-            if (sentNanos > Math.min(supersededNanos, Math.min(task.finishedNanos, attempt.returnConfirmedNanos))) {
-                reportStaleReceipt("extension of an ended attempt", attempt);
-                return;
-            }
-            attempt.guaranteedUntilNanos =
-                    Math.max(attempt.guaranteedUntilNanos, addServerMillis(sentNanos, leaseMillis));
-            checkSuccession(attempt, supersededNanos);
-        }
-    }
-
-    /** Records a failure or release that asks for a delay of at least {@code delayMillis} before the next attempt. */
-    public void recordReturnSent(AttemptHistory attempt, long delayMillis) {
-        synchronized (attempt.task.lock) {
-            if (attempt.returnSentNanos == TaskHistory.NEVER) {
-                attempt.returnSentNanos = clock.getAsLong();
-                attempt.retryNotBeforeNanos = addServerMillis(attempt.returnSentNanos, delayMillis);
-            }
-        }
-    }
-
-    public void recordReturnAccepted(AttemptHistory attempt, long sentNanos) {
-        TaskHistory task = attempt.task;
-        synchronized (task.lock) {
-            long supersededNanos = task.findSupersededNanos(attempt.number);
-            if (sentNanos > supersededNanos || task.completedAttempt == attempt.number) {
-                reportStaleReceipt("failure or release of an ended attempt", attempt);
-                return;
-            }
-            attempt.returnConfirmedNanos = Math.min(attempt.returnConfirmedNanos, clock.getAsLong());
-            checkSuccession(attempt, supersededNanos);
-        }
-    }
-
-    private void reportStaleReceipt(String request, AttemptHistory attempt) {
-        violations.addViolation(ACCEPTED_STALE_RECEIPT, request + ", attempt " + attempt.number, attempt.task);
-    }
-
-    // ---- Reads ----
-
-    public WatermarkRequest recordWatermarksRequested(int queueIndex) {
-        List<PartitionHistory.Floor> floors = Arrays.stream(tasks.getPartitions(queueIndex))
-                .map(PartitionHistory::getFloor)
-                .toList();
-        return new WatermarkRequest(queueIndex, clock.getAsLong(), floors);
-    }
-
-    public void recordWatermarks(WatermarkRequest request, Queue queue) {
-        PartitionHistory[] partitions = tasks.getPartitions(request.queueIndex);
-        if (queue.getPartitionsCount() != partitions.length) {
-            violations.addViolation(
-                    ViolationType.UNEXPECTED_ERROR,
-                    queue.getPartitionsCount() + " partitions instead of " + partitions.length,
-                    queue.getQueue());
-            return;
-        }
-        checkCounts(queue);
-        for (int index = 0; index < partitions.length; index++) {
-            partitions[index].recordSample(
-                    queue.getPartitions(index),
-                    request.floors.get(index),
-                    request.sentNanos,
-                    clock.getAsLong(),
-                    "queue " + queue.getQueue() + ", partition " + index,
-                    violations);
-        }
-    }
-
-    private void checkCounts(Queue queue) {
-        TaskCounts counts = queue.getCounts();
-        List<Long> unfinishedCounts = List.of(
-                counts.getWaiting(), counts.getReady(), counts.getLeased(), counts.getDelayed(), counts.getBlocked());
-        boolean isEmpty = unfinishedCounts.stream().allMatch(count -> count == 0);
-        if (unfinishedCounts.stream().anyMatch(count -> count < 0) || (isDrained(queue) && !isEmpty)) {
-            violations.addViolation(
-                    WRONG_STATUS,
-                    "the counts of unfinished tasks are " + unfinishedCounts
-                            + (isDrained(queue) ? " at equal watermarks" : ""),
-                    queue.getQueue());
-        }
-    }
-
-    /** True if the watermarks of each partition of {@code queue} are equal. */
-    public static boolean isDrained(Queue queue) {
-        return queue.getPartitionsList().stream()
-                .allMatch(partition -> partition.getAckWatermark() == partition.getReadWatermark());
-    }
-
-    /** Records the answer to a GetTask request that was sent at {@code sentNanos}, after the task was acknowledged. */
-    public void recordTaskStatus(TaskHistory task, long sentNanos, TaskStatus status) {
-        synchronized (task.lock) {
-            if (!tasks.recordTaskId(task, status.getPartition(), status.getTaskId())) {
-                return;
-            }
-            boolean isFinished = status.getState() == TaskState.COMPLETED;
-            boolean isStateWrong = isFinished
-                    ? !task.isFinished() && task.findFinalAttemptLimit() < 0
-                    : task.finishedNanos < sentNanos;
-            if (isStateWrong || task.findSupersededNanos(status.getAttempt()) < sentNanos) {
-                violations.addViolation(
-                        WRONG_STATUS,
-                        "GetTask returned " + status.getState() + " at attempt " + status.getAttempt(),
-                        task);
-            } else if (isFinished) {
-                tasks.finishTask(task, clock.getAsLong());
-            }
-        }
     }
 
     // ---- End of a run ----

@@ -17,11 +17,16 @@ final class KeyHistory {
     int partition = -1;
     long highestDeliveredTaskId;
 
-    /** Ignores tasks whose enqueue failed, because those may commit at any time. */
+    /** Ignores the tasks whose order is undefined. */
     long highestDeliveredIndex = -1;
 
     /** When the latest request that could release the key was first sent. */
     long releaseSentNanos = Long.MIN_VALUE;
+
+    int pendingSuccessorCancellationCount;
+
+    /** A task that was enqueued before this time may have been cancelled with a predecessor. */
+    long successorsCancelledNanos = Long.MIN_VALUE;
 
     void insertTask(TaskHistory task) {
         TaskHistory previous = lastTask;

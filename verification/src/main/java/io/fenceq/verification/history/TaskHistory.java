@@ -1,5 +1,6 @@
 package io.fenceq.verification.history;
 
+import io.fenceq.protocol.v1.TaskState;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,20 @@ public final class TaskHistory {
     AttemptHistory highestAttempt;
 
     long acknowledgedNanos = NEVER;
-    boolean hasEnqueueFailed;
+
+    /** Its enqueue failed or it was redriven, so it may commit after tasks that were enqueued later. */
+    boolean hasUndefinedOrder;
+
+    boolean isCancellationSent;
+
+    /** It was committed before a cancellation of its predecessor and all successors was sent. */
+    boolean mustBeCancelled;
+
+    /** The history that continues this one after a redrive. */
+    @Nullable
+    TaskHistory redrivenTask;
+
+    int attemptBeforeRedrive;
 
     /** The enqueue failed with an error that means "not applied". */
     boolean isRefused;
@@ -65,7 +79,29 @@ public final class TaskHistory {
 
     /** Returns the highest attempt that can be the last one if the task is finished now, or -1 if it cannot be. */
     int findFinalAttemptLimit() {
-        return highestAttempt != null && highestAttempt.mayHaveFinishedTask() ? highestAttempt.number : -1;
+        if (highestAttempt == null) {
+            return mayBeCancelled() ? 0 : -1;
+        }
+        return isCancellationSent || highestAttempt.mayHaveFinishedTask() ? highestAttempt.number : -1;
+    }
+
+    private boolean mayBeCancelled() {
+        return isCancellationSent
+                || (highestAttempt == null
+                        && (key.pendingSuccessorCancellationCount > 0 || calledNanos < key.successorsCancelledNanos));
+    }
+
+    boolean mayHaveFinishedAs(TaskState state) {
+        return switch (state) {
+            case CANCELLED -> mayBeCancelled();
+            case DEAD_LETTERED -> highestAttempt != null && highestAttempt.isDeadLetterSent;
+            default -> highestAttempt != null && highestAttempt.isCompletionSent && !highestAttempt.isSuperseded;
+        };
+    }
+
+    /** Returns this history, or its continuation after a redrive if {@code otherTaskId} is a new ID. */
+    TaskHistory selectByTaskId(long otherTaskId) {
+        return redrivenTask != null && otherTaskId != taskId ? redrivenTask : this;
     }
 
     @Nullable
@@ -118,7 +154,7 @@ public final class TaskHistory {
         var text = new StringBuilder()
                 .append("task " + description.index() + " (queue " + description.queueIndex())
                 .append(", key " + description.keyIndex() + ", ID " + taskId)
-                .append(hasEnqueueFailed ? ", enqueue failed" : "")
+                .append(hasUndefinedOrder ? ", failed or redriven" : "")
                 .append(formatTime("acknowledged", acknowledgedNanos))
                 .append(formatTime("finished", finishedNanos))
                 .append(')');

@@ -122,7 +122,7 @@ final class TaskTable {
                     REORDERED_TASK, "ID " + key.highestDeliveredTaskId + " of its key was handed out first", task);
         } else if (!isInCallOrder(task.previousTask, task)
                 || !isInCallOrder(task, task.nextTask)
-                || (!task.hasEnqueueFailed && task.description.index() < key.highestDeliveredIndex)) {
+                || (!task.hasUndefinedOrder && task.description.index() < key.highestDeliveredIndex)) {
             violations.addViolation(REORDERED_TASK, "committed out of call order", task);
         }
     }
@@ -131,7 +131,7 @@ final class TaskTable {
         if (first == null || second == null) {
             return true;
         }
-        boolean isOrderDefined = !first.hasEnqueueFailed && !second.hasEnqueueFailed;
+        boolean isOrderDefined = !first.hasUndefinedOrder && !second.hasUndefinedOrder;
         return first.taskId < second.taskId
                 && (!isOrderDefined || first.description.index() < second.description.index());
     }
@@ -147,7 +147,7 @@ final class TaskTable {
             finishTask(first, nowNanos);
         }
         key.highestDeliveredTaskId = Math.max(key.highestDeliveredTaskId, task.taskId);
-        if (!task.hasEnqueueFailed) {
+        if (!task.hasUndefinedOrder) {
             key.highestDeliveredIndex = Math.max(key.highestDeliveredIndex, task.description.index());
         }
     }
@@ -183,6 +183,9 @@ final class TaskTable {
         if (task.taskId != 0) {
             task.key.removeTask(task);
             listener.onTaskFinished(nowNanos);
+            if (finalAttemptLimit == 0 && task.attemptBeforeRedrive == 0) {
+                listener.onCancelledBeforeHandOut(task.description);
+            }
         }
         if (--task.key.unfinishedTaskCount == 0) {
             ((Stripe) task.lock).keysByIndex.remove(task.description.keyIndex());

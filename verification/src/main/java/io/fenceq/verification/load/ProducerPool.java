@@ -204,7 +204,7 @@ final class ProducerPool implements AutoCloseable {
             if (error != null) {
                 context.checkRetryable(error, "GetTask of an acknowledged task");
             } else {
-                context.checker().recordTaskStatus(history, sentNanos, response.getGetTask());
+                context.checker().getReads().recordTaskStatus(history, sentNanos, response.getGetTask());
             }
             endedRepeatCount.increment();
         });

@@ -5,7 +5,7 @@ import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.verification.history.HistoryChecker;
+import io.fenceq.verification.history.ReadChecker;
 import io.fenceq.verification.report.Counter;
 import io.fenceq.verification.workload.Workload;
 import java.io.IOException;
@@ -73,16 +73,16 @@ final class QueueAdmin {
                 .setGetQueue(
                         GetQueueRequest.newBuilder().setQueue(context.codec().getQueueName(queueIndex)))
                 .build();
-        HistoryChecker.WatermarkRequest pending = context.checker().recordWatermarksRequested(queueIndex);
+        ReadChecker.WatermarkRequest pending = context.checker().getReads().recordWatermarksRequested(queueIndex);
         FenceqClient client = clients.get(Math.floorMod(sampleCount.getAndIncrement(), clients.size()));
         return client.callAsync(request).handle((response, error) -> {
             if (error != null) {
                 context.checkRetryable(error, "GetQueue");
                 return false;
             }
-            context.checker().recordWatermarks(pending, response.getGetQueue());
+            context.checker().getReads().recordWatermarks(pending, response.getGetQueue());
             context.statistics().incrementCounter(Counter.WATERMARK_SAMPLE);
-            return HistoryChecker.isDrained(response.getGetQueue());
+            return ReadChecker.isDrained(response.getGetQueue());
         });
     }
 }

@@ -4,18 +4,18 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.verification.history.AttemptHistory;
-import io.fenceq.verification.history.HistoryChecker;
+import io.fenceq.verification.history.ReceiptChecker;
 import io.fenceq.verification.report.Counter;
 
 /** Translates the requests that carry a receipt, and their responses, into events of the history. */
 final class ReceiptRecorder {
     private final RunContext context;
-    private final HistoryChecker checker;
+    private final ReceiptChecker checker;
     private final RunStatistics statistics;
 
     ReceiptRecorder(RunContext context) {
         this.context = context;
-        this.checker = context.checker();
+        this.checker = context.checker().getReceipts();
         this.statistics = context.statistics();
     }
 

@@ -94,6 +94,13 @@ final class RunStatistics implements DispatchListener {
     }
 
     @Override
+    public void onCancelledBeforeHandOut(TaskDescription task) {
+        if (isMeasured(task.scheduledNanos())) {
+            incrementCounter(Counter.MEASURED_CANCELLED);
+        }
+    }
+
+    @Override
     public void onTaskFinished(long nowNanos) {
         incrementCounter(Counter.COMPLETED);
         if (isMeasured(nowNanos)) {
@@ -135,7 +142,8 @@ final class RunStatistics implements DispatchListener {
         Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
         series.forEach((latency, values) -> {
             Histogram histogram = values.measuredTotal.copy();
-            long missingCount = sentCount - histogram.getTotalCount();
+            long cancelledCount = latency == Latency.DISPATCH ? getCount(Counter.MEASURED_CANCELLED) : 0;
+            long missingCount = sentCount - cancelledCount - histogram.getTotalCount();
             if (missingCount > 0) {
                 histogram.recordValueWithCount(Latency.INFINITE_MICROS, missingCount);
             }

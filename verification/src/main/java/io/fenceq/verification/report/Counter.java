@@ -11,6 +11,8 @@ public enum Counter {
     COMPLETED,
     MEASURED_COMPLETED,
     MEASURED_WAITED,
+    /** Tasks that were cancelled with a predecessor, and so have no dispatch latency. */
+    MEASURED_CANCELLED,
     /** Deliberate repeats of a task key that got the expected answer. */
     CHECKED_DUPLICATE,
     WATERMARK_SAMPLE,

@@ -49,13 +49,13 @@ class LegalHistoryTest {
     void allowsSuccessorAndWatermarkBeforeCompletionResponse() {
         AttemptHistory attempt = history.pushTask(history.enqueueTask(KEY, 10), 10, 1);
         TaskHistory successor = history.enqueueTask(KEY, 11);
-        checker.recordCompletionSent(attempt);
+        checker.getReceipts().recordCompletionSent(attempt);
         long sentNanos = history.readClock();
         history.sampleWatermarks("a", 11, 10);
         history.completeTask(history.pushTask(successor, 11, 1));
-        checker.recordCompletionSent(attempt);
-        checker.recordCompletionAccepted(attempt, history.readClock(), true);
-        checker.recordCompletionAccepted(attempt, sentNanos, false);
+        checker.getReceipts().recordCompletionSent(attempt);
+        checker.getReceipts().recordCompletionAccepted(attempt, history.readClock(), true);
+        checker.getReceipts().recordCompletionAccepted(attempt, sentNanos, false);
         assertEquals(2, history.finishedCount);
     }
 
@@ -65,9 +65,9 @@ class LegalHistoryTest {
         AttemptHistory expiredAttempt = history.pushTask(task, 10, 1);
         history.advanceMillis(LEASE_MILLIS);
         AttemptHistory attempt = history.pushTask(task, 10, 3);
-        checker.recordCompletionSent(expiredAttempt);
+        checker.getReceipts().recordCompletionSent(expiredAttempt);
         history.completeTask(attempt);
-        checker.recordCompletionRejected(expiredAttempt);
+        checker.getReceipts().recordCompletionRejected(expiredAttempt);
         assertEquals(1, history.dispatches.size());
     }
 
@@ -81,7 +81,7 @@ class LegalHistoryTest {
     @Test
     void allowsRedeliveryAfterCompletionWithUnknownOutcome() {
         TaskHistory task = history.enqueueTask(KEY, 10);
-        checker.recordCompletionSent(history.pushTask(task, 10, 1));
+        checker.getReceipts().recordCompletionSent(history.pushTask(task, 10, 1));
         assertFalse(checker.hasOpenTasks());
         history.advanceMillis(LEASE_MILLIS);
         AttemptHistory attempt = history.pushTask(task, 10, 2);
@@ -93,10 +93,10 @@ class LegalHistoryTest {
     void allowsRedeliveryBeforeReleaseResponse() {
         TaskHistory task = history.enqueueTask(KEY, 10);
         AttemptHistory attempt = history.pushTask(task, 10, 1);
-        checker.recordReturnSent(attempt, 0);
+        checker.getReceipts().recordReturnSent(attempt, 0);
         long sentNanos = history.readClock();
         history.completeTask(history.pushTask(task, 10, 2));
-        checker.recordReturnAccepted(attempt, sentNanos);
+        checker.getReceipts().recordReturnAccepted(attempt, sentNanos);
     }
 
     @Test
@@ -107,8 +107,8 @@ class LegalHistoryTest {
         history.completeTask(history.pushTask(task, 10, 2));
         history.completeTask(history.pushTask(history.enqueueTask(KEY, 11), 11, 1));
         AttemptHistory staleAttempt = history.receiveTask(task, 10, 1, 100, true, leaseStartNanos);
-        checker.recordCompletionSent(staleAttempt);
-        checker.recordCompletionRejected(staleAttempt);
+        checker.getReceipts().recordCompletionSent(staleAttempt);
+        checker.getReceipts().recordCompletionRejected(staleAttempt);
         assertEquals(2, history.dispatches.size());
     }
 
@@ -119,8 +119,8 @@ class LegalHistoryTest {
         history.receiveTask(task, 10, 1, 100, false, history.readClock());
         history.completeTask(history.receiveTask(task, 10, 1, 100, false, history.readClock()));
         AttemptHistory repeat = history.receiveTask(task, 10, 1, 100, true, leaseStartNanos);
-        checker.recordCompletionSent(repeat);
-        checker.recordCompletionAccepted(repeat, history.readClock(), true);
+        checker.getReceipts().recordCompletionSent(repeat);
+        checker.getReceipts().recordCompletionAccepted(repeat, history.readClock(), true);
     }
 
     @Test
@@ -144,9 +144,9 @@ class LegalHistoryTest {
 
     @Test
     void allowsWatermarkResponsesOutOfOrder() {
-        var earlyRequest = checker.recordWatermarksRequested(0);
+        var earlyRequest = checker.getReads().recordWatermarksRequested(0);
         history.sampleWatermarks("b", 20, 20);
-        checker.recordWatermarks(earlyRequest, ScriptedHistory.createQueue("a", 10, 5));
+        checker.getReads().recordWatermarks(earlyRequest, ScriptedHistory.createQueue("a", 10, 5));
     }
 
     @Test
@@ -154,7 +154,7 @@ class LegalHistoryTest {
         AttemptHistory attempt = history.pushTask(history.enqueueTask(KEY, 10), 10, 1);
         history.sampleWatermarks("a", 10, 0);
         history.sampleWatermarks("b", 10, 0);
-        checker.recordExtensionAccepted(attempt, history.readClock(), LEASE_MILLIS);
+        checker.getReceipts().recordExtensionAccepted(attempt, history.readClock(), LEASE_MILLIS);
         history.completeTask(attempt);
     }
 

@@ -19,6 +19,7 @@ final class ScriptedHistory implements DispatchListener {
     final HistoryChecker checker = new HistoryChecker(2, 1, FINISHED_TASK_CAPACITY, this::readClock, this);
     final List<Dispatch> dispatches = new ArrayList<>();
     int finishedCount;
+    int cancelledCount;
     private long nowNanos;
     private long nextTaskIndex;
     private int nextWorkerIndex;
@@ -80,17 +81,20 @@ final class ScriptedHistory implements DispatchListener {
     }
 
     void completeTask(AttemptHistory attempt) {
-        checker.recordCompletionSent(attempt);
-        checker.recordCompletionAccepted(attempt, readClock(), false);
+        checker.getReceipts().recordCompletionSent(attempt);
+        checker.getReceipts().recordCompletionAccepted(attempt, readClock(), false);
     }
 
     void failTask(AttemptHistory attempt, long delayMillis) {
-        checker.recordReturnSent(attempt, delayMillis);
-        checker.recordReturnAccepted(attempt, readClock());
+        checker.getReceipts().recordReturnSent(attempt, delayMillis);
+        checker.getReceipts().recordReturnAccepted(attempt, readClock());
     }
 
     void sampleWatermarks(String owner, long readWatermark, long ackWatermark) {
-        checker.recordWatermarks(checker.recordWatermarksRequested(0), createQueue(owner, readWatermark, ackWatermark));
+        checker.getReads()
+                .recordWatermarks(
+                        checker.getReads().recordWatermarksRequested(0),
+                        createQueue(owner, readWatermark, ackWatermark));
     }
 
     static Queue createQueue(String owner, long readWatermark, long ackWatermark) {
@@ -113,6 +117,11 @@ final class ScriptedHistory implements DispatchListener {
     @Override
     public void onFirstHandOut(TaskDescription task, long runnableNanos, long receivedNanos, boolean hasWaited) {
         dispatches.add(new Dispatch((receivedNanos - runnableNanos) / 1_000_000, hasWaited));
+    }
+
+    @Override
+    public void onCancelledBeforeHandOut(TaskDescription task) {
+        cancelledCount++;
     }
 
     @Override

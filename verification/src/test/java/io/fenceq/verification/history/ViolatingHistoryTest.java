@@ -126,9 +126,9 @@ class ViolatingHistoryTest {
     void detectsSuccessorReleasedByRejectedCompletion() {
         AttemptHistory attempt = history.pushTask(history.enqueueTask(KEY, 10), 10, 1);
         TaskHistory successor = history.enqueueTask(KEY, 11);
-        checker.recordCompletionSent(attempt);
+        checker.getReceipts().recordCompletionSent(attempt);
         history.pushTask(successor, 11, 1);
-        checker.recordCompletionRejected(attempt);
+        checker.getReceipts().recordCompletionRejected(attempt);
         history.assertViolations(APPLIED_REFUSED_REQUEST);
     }
 
@@ -136,7 +136,7 @@ class ViolatingHistoryTest {
     void detectsPredecessorLeasedAgainAfterItsSuccessor() {
         TaskHistory task = history.enqueueTask(KEY, 10);
         TaskHistory successor = history.enqueueTask(KEY, 11);
-        checker.recordCompletionSent(history.pushTask(task, 10, 1));
+        checker.getReceipts().recordCompletionSent(history.pushTask(task, 10, 1));
         history.pushTask(successor, 11, 1);
         history.advanceMillis(2 * LEASE_MILLIS);
         history.pushTask(task, 10, 2);
@@ -168,7 +168,7 @@ class ViolatingHistoryTest {
         long sentNanos = history.readClock();
         history.advanceMillis(LEASE_MILLIS / 2);
         history.pushTask(task, 10, 2);
-        checker.recordExtensionAccepted(attempt, sentNanos, LEASE_MILLIS);
+        checker.getReceipts().recordExtensionAccepted(attempt, sentNanos, LEASE_MILLIS);
         history.assertViolations(CONCURRENT_LEASE);
     }
 
@@ -247,7 +247,7 @@ class ViolatingHistoryTest {
         AttemptHistory staleAttempt = history.pushTask(task, 10, 1);
         history.advanceMillis(2 * LEASE_MILLIS);
         history.pushTask(task, 10, 2);
-        checker.recordExtensionAccepted(staleAttempt, history.readClock(), LEASE_MILLIS);
+        checker.getReceipts().recordExtensionAccepted(staleAttempt, history.readClock(), LEASE_MILLIS);
         history.assertViolations(ACCEPTED_STALE_RECEIPT);
     }
 
@@ -329,24 +329,26 @@ class ViolatingHistoryTest {
         if (isCompleted) {
             history.completeTask(attempt);
         }
-        checker.recordTaskStatus(
-                task,
-                history.readClock(),
-                TaskStatus.newBuilder()
-                        .setTaskId(10)
-                        .setState(state)
-                        .setAttempt(attemptNumber)
-                        .build());
+        checker.getReads()
+                .recordTaskStatus(
+                        task,
+                        history.readClock(),
+                        TaskStatus.newBuilder()
+                                .setTaskId(10)
+                                .setState(state)
+                                .setAttempt(attemptNumber)
+                                .build());
         history.assertViolations(WRONG_STATUS);
     }
 
     @Test
     void detectsCountOfUnfinishedTasksAtEqualWatermarks() {
-        checker.recordWatermarks(
-                checker.recordWatermarksRequested(0),
-                ScriptedHistory.createQueue("a", 10, 10).toBuilder()
-                        .setCounts(TaskCounts.newBuilder().setLeased(1))
-                        .build());
+        checker.getReads()
+                .recordWatermarks(
+                        checker.getReads().recordWatermarksRequested(0),
+                        ScriptedHistory.createQueue("a", 10, 10).toBuilder()
+                                .setCounts(TaskCounts.newBuilder().setLeased(1))
+                                .build());
         history.assertViolations(WRONG_STATUS);
     }
 

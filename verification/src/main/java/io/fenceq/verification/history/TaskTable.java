@@ -117,7 +117,7 @@ final class TaskTable {
                     REORDERED_TASK, "its key is in partitions " + key.partition + " and " + partitionIndex, task);
         }
         key.partition = partitionIndex;
-        if (task.taskId <= key.highestDeliveredTaskId) {
+        if (task.taskId <= key.highestDeliveredTaskId && task.findFinalAttemptLimit() < 0) {
             violations.addViolation(
                     REORDERED_TASK, "ID " + key.highestDeliveredTaskId + " of its key was handed out first", task);
         } else if (!isInCallOrder(task.previousTask, task)

@@ -1,11 +1,13 @@
 package io.fenceq.store.raft.consensus;
 
+import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.HandshakeException;
 import io.fenceq.transport.TransportServer.Assignment;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -64,8 +66,8 @@ public final class ConsensusHost<R> implements AutoCloseable {
         this.onFatalError = onFatalError;
         this.identity = new NodeIdentity(options, tuning.disk());
         if (!identity.hasCluster() && stateMachines.stream().anyMatch(state -> state.getAppliedIndex() > 0)) {
-            throw new IOException("The node has state, but " + options.directory() + " names no cluster."
-                    + " Empty the whole data directory to restore this node from its peers");
+            throw new IOException("The node has state, but " + options.directory() + " names no cluster. "
+                    + NodeIdentity.RESTORE_ADVICE);
         }
         this.workers = new ThreadPoolExecutor(
                 0,
@@ -105,6 +107,27 @@ public final class ConsensusHost<R> implements AutoCloseable {
 
     public ReplicatedLog<R> getLog(int group) {
         return groups.get(group);
+    }
+
+    /** Returns the names of the replicas of {@code group}, sorted, as far as this node's log has them. */
+    public List<String> getMembers(int group) {
+        return groups.get(group).getMembers();
+    }
+
+    /**
+     * Adds and removes replicas in every group, while the groups serve. Doing both at once moves a replica. An added node
+     * must be running, with the current replicas among its peers, and joins once it has caught up. A group refuses a
+     * change that would leave it without a majority of running, intact replicas.
+     *
+     * <p>May be called on any current replica. After a failure, repeating the call completes the remaining groups.
+     */
+    public CompletableFuture<Void> changeMembers(Set<String> addedNames, Set<String> removedNames) {
+        ChangeMembersRequest request = ChangeMembersRequest.newBuilder()
+                .addAllAddedNames(addedNames)
+                .addAllRemovedNames(removedNames)
+                .build();
+        return CompletableFuture.allOf(
+                groups.stream().map(group -> group.changeMembers(request)).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Takes over a connection of {@link Purpose#RAFT}. */

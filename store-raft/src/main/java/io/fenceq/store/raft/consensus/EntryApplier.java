@@ -73,8 +73,9 @@ final class EntryApplier<R> extends StateMachineAdapter {
     }
 
     private void applyCommands(long index, ByteBuffer entry, @Nullable Closure done) {
-        @SuppressWarnings("unchecked") // Only this group's batcher appends entries of this type.
-        ProposalBatcher<R>.Batch batch = (ProposalBatcher<R>.Batch) done;
+        @SuppressWarnings("unchecked") // Only this group's batcher creates batches.
+        ProposalBatcher<R>.Batch batch =
+                done instanceof ProposalBatcher<?>.Batch ? (ProposalBatcher<R>.Batch) done : null;
         while (entry.hasRemaining()) {
             int length = entry.getInt();
             R result = stateMachine.applyCommand(entry.slice(entry.position(), length));

@@ -15,6 +15,8 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
+import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.OpenCheckpointRequest;
@@ -58,7 +60,9 @@ record Envelope(long requestId, long clusterId, long incarnation, Position progr
             ReadCheckpointRequest.getDefaultInstance(),
             ReadCheckpointResponse.getDefaultInstance(),
             ChecksumRequest.getDefaultInstance(),
-            ChecksumResponse.getDefaultInstance());
+            ChecksumResponse.getDefaultInstance(),
+            ChangeMembersRequest.getDefaultInstance(),
+            ChangeMembersResponse.getDefaultInstance());
 
     private static final List<Class<?>> CLASSES =
             PROTOTYPES.stream().<Class<?>>map(Message::getClass).toList();

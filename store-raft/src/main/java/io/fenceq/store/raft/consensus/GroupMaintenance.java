@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.consensus;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import java.util.Comparator;
 import java.util.List;
@@ -85,11 +84,10 @@ final class GroupMaintenance {
     }
 
     /** Returns whether {@code peerName} is intact and at most one tick behind this replica. */
-    boolean isCaughtUp(String peerName) {
+    private boolean isCaughtUp(String peerName) {
         Peer peer = network.findPeer(peerName);
         return peer != null
-                && peer.isResponsive()
-                && recovery.getPeerStatus(peerName).getCondition() == Condition.INTACT
+                && recovery.isPeerHealthy(peer)
                 && !Positions.isBefore(peer.getProgress(), progressAtLastTick);
     }
 
@@ -97,8 +95,7 @@ final class GroupMaintenance {
     boolean transferLeadership() {
         List<String> members = storage.createStatus().getMembersList();
         return network.getPeers().stream()
-                .filter(peer -> members.contains(peer.getName()) && peer.isResponsive())
-                .filter(peer -> recovery.getPeerStatus(peer.getName()).getCondition() == Condition.INTACT)
+                .filter(peer -> members.contains(peer.getName()) && recovery.isPeerHealthy(peer))
                 .max(Comparator.comparing(Peer::getProgress, Positions.ORDER))
                 .map(peer -> node.transferLeadershipTo(NodeNames.toPeerId(peer.getName()))
                         .isOk())

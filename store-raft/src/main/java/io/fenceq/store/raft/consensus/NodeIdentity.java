@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * can neither replace a cluster nor create a second one.
  */
 final class NodeIdentity {
+    static final String RESTORE_ADVICE = "Empty the whole data directory to restore this node from its peers";
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
     private static final String RECORD_FILE = "node";
     private static final String MARKER_PREFIX = "marker-";
@@ -48,7 +50,12 @@ final class NodeIdentity {
                 .addAllInitialMembers(new TreeSet<>(options.peers().keySet()))
                 .build();
         disk.createDirectory(directory);
-        NodeRecord saved = Disk.readRecord(directory.resolve(RECORD_FILE), NodeRecord.parser());
+        NodeRecord saved;
+        try {
+            saved = Disk.readRecord(directory.resolve(RECORD_FILE), NodeRecord.parser());
+        } catch (CorruptDataException e) {
+            throw new IOException(e.getMessage() + ". " + RESTORE_ADVICE, e);
+        }
         record = saved != null
                 ? saved
                 : NodeRecord.newBuilder().setNodeName(options.nodeName()).build();

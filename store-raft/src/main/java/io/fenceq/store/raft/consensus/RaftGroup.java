@@ -3,7 +3,10 @@ package io.fenceq.store.raft.consensus;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.Task;
+import com.google.common.base.Throwables;
 import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
+import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.OpenCheckpointRequest;
@@ -13,6 +16,7 @@ import io.fenceq.transport.TransportServer.Assignment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +30,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
-    private record Running(RaftNode node, GroupMaintenance maintenance) {}
+    private record Running(RaftNode node, GroupMaintenance maintenance, MemberChanges memberChanges) {}
 
     private final GroupContext context;
     private final ReplicatedStateMachine<R> stateMachine;
@@ -70,6 +74,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             Running current = running;
             if (current != null) {
                 current.maintenance().onTick();
+                current.memberChanges().onTick();
             }
         };
         tick.runOrReport("Maintaining group " + context.group(), context.onFatalError());
@@ -79,8 +84,10 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         IoAction start = () -> {
             RaftNode node = new RaftNode(context, storage, recovery, network);
             // A group of one elects this node inside start(). The lock delays that news until running is set.
-            Running started =
-                    new Running(node, new GroupMaintenance(context, node, recovery, network, leadership, checkpoints));
+            Running started = new Running(
+                    node,
+                    new GroupMaintenance(context, node, recovery, network, leadership, checkpoints),
+                    new MemberChanges(context, node, recovery, network, leadership));
             synchronized (leadership) {
                 node.start(new EntryApplier<>(context, storage, stateMachine, leadership, checksums));
                 running = started;
@@ -109,6 +116,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                                     .setChecksum(checksum)
                                     .build()),
                     responder);
+        } else if (request instanceof ChangeMembersRequest change) {
+            respondWhenDone(current.memberChanges().changeMembers(change), responder);
         } else {
             current.node().handleRequest(sender.getName(), request, responder);
         }
@@ -116,7 +125,12 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private static void respondWhenDone(CompletableFuture<? extends Message> response, Consumer<Message> responder) {
         response.whenComplete((message, failure) ->
-                responder.accept(failure == null ? message : Envelope.createError(failure.toString())));
+                responder.accept(failure == null ? message : Envelope.createError(describeFailure(failure))));
+    }
+
+    private static String describeFailure(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     }
 
     private void appendEntry(Task task) {
@@ -159,19 +173,37 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     @Override
     public CompletableFuture<ChecksumReport> compareChecksums() {
-        Running current = running;
-        if (current == null || !isLeader()) {
-            return CompletableFuture.failedFuture(createNotLeaderException());
+        if (!isLeader()) {
+            return CompletableFuture.failedFuture(
+                    new IOException("Node " + context.getNodeName() + " does not lead group " + context.group()));
         }
         StateChecksums.IndexClosure done = new StateChecksums.IndexClosure();
         appendEntry(new Task(ByteBuffer.wrap(new byte[] {ProposalBatcher.CHECKSUM_ENTRY}), done));
-        List<String> members = current.node().getStorage().createStatus().getMembersList();
+        List<String> members = getMembers();
         return done.index.thenCompose(
                 index -> checksums.collectChecksums(index, context.getNodeName(), members, network));
     }
 
-    private IllegalStateException createNotLeaderException() {
-        return new IllegalStateException("Node " + context.getNodeName() + " does not lead group " + context.group());
+    /** Returns the members in this replica's log, sorted by name, or none before the replica has started. */
+    List<String> getMembers() {
+        Running current = running;
+        return current == null
+                ? List.of()
+                : current.node().getStorage().createStatus().getMembersList();
+    }
+
+    /** Has the group's leader carry out {@code request}. */
+    CompletableFuture<ChangeMembersResponse> changeMembers(ChangeMembersRequest request) {
+        Running current = running;
+        String leaderName = getLeaderName();
+        if (current == null || leaderName == null) {
+            return CompletableFuture.failedFuture(new IOException("Group " + context.group() + " has no leader"));
+        }
+        if (!leaderName.equals(context.getNodeName())) {
+            return network.callPeer(leaderName, request, ChangeMembersResponse.class);
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(current.memberChanges()::changeMembers, context.eventLoop());
     }
 
     /** Hands leadership over. The future completes once another replica leads, or at a timeout, and never fails. */

@@ -23,6 +23,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
     private static final int MAX_REQUESTS_IN_FLIGHT = 32;
     private static final int MAX_BYTES_PER_FSYNC = 4 << 20;
     private static final long MAX_BYTES_IN_MEMORY = 128 << 20;
+    private static final int MAX_LAG_OF_NEW_MEMBER_ENTRIES = 100;
     private static final int QUEUE_CAPACITY = 4_096;
 
     private final GroupStorage storage;
@@ -42,6 +43,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
         setInitialConf(NodeNames.toConfiguration(context.identity().getInitialMembers()));
         setSnapshotUri("unused"); // Any value turns snapshots on.
         setSnapshotIntervalSecs(0); // LogTruncation triggers them by size.
+        setCatchupMargin(MAX_LAG_OF_NEW_MEMBER_ENTRIES);
         setSharedTimerPool(true);
         setSharedElectionTimer(true);
         setSharedVoteTimer(true);

@@ -101,11 +101,10 @@ final class Recovery implements Closeable {
         }
     }
 
-    /** Returns the last answer of {@code peerName}, which is empty if it is unreachable. */
-    GroupStatus getPeerStatus(String peerName) {
-        return statusByPeer
-                .getOrDefault(peerName, StatusResponse.getDefaultInstance())
-                .getGroup();
+    /** Returns whether {@code peer} is answering, and reports that it is intact. */
+    boolean isPeerHealthy(Peer peer) {
+        StatusResponse status = statusByPeer.get(peer.getName());
+        return peer.isResponsive() && status != null && status.getGroup().getCondition() == Condition.INTACT;
     }
 
     StatusResponse createStatusFor(Peer requester) {

@@ -31,7 +31,8 @@ record Survey(long maxTerm, Position voteFloor) {
             return null;
         }
         long maxTerm = statusByNode.values().stream()
-                .mapToLong(status -> status.getDurableProgress().getTerm())
+                .mapToLong(status -> Positions.max(status.getDurableProgress(), status.getWitnessedProgress())
+                        .getTerm())
                 .max()
                 .orElseThrow();
         return new Survey(maxTerm, newest.getLastEntry());

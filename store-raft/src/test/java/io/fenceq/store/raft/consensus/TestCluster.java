@@ -52,9 +52,13 @@ final class TestCluster implements AutoCloseable {
     private final AtomicLong nextValue = new AtomicLong();
 
     TestCluster(Path directory, int groupCount) {
+        this(directory, groupCount, NAMES);
+    }
+
+    TestCluster(Path directory, int groupCount, List<String> names) {
         this.directory = directory;
         this.groupCount = groupCount;
-        NAMES.forEach(this::assignAddress);
+        names.forEach(this::assignAddress);
     }
 
     /** Returns a cluster with one group whose replicas are all intact. */

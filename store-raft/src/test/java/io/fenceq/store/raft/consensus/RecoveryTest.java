@@ -1,0 +1,274 @@
+package io.fenceq.store.raft.consensus;
+
+import static io.fenceq.store.raft.consensus.TestCluster.assertNever;
+import static io.fenceq.store.raft.consensus.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Replicas that return with an empty, old or damaged disk. */
+@Timeout(180)
+final class RecoveryTest {
+    /** How the disk of a stopped replica changes. The backup predates the confirmed writes. */
+    enum DiskLoss {
+        EMPTIED,
+        RESTORED_FROM_COPY,
+        LOG_BIT_FLIPPED,
+        VOTE_BIT_FLIPPED
+    }
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @EnumSource(DiskLoss.class)
+    void waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites(DiskLoss loss) throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            Path backup = createBackup(cluster, "b");
+            cluster.crashReplica("c");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("a");
+            cluster.crashReplica("b");
+            Path data = cluster.getDataDirectory("b");
+            switch (loss) {
+                case EMPTIED -> Disk.deleteDirectory(data);
+                case RESTORED_FROM_COPY -> TestFiles.copyDirectory(backup, data);
+                case LOG_BIT_FLIPPED ->
+                    TestFiles.flipBit(
+                            TestFiles.listSegments(cluster.getLogDirectory("b")).get(0), LogSegment.HEADER_BYTES);
+                case VOTE_BIT_FLIPPED ->
+                    TestFiles.flipBit(cluster.getLogDirectory("b").resolveSibling("vote"), 9);
+            }
+
+            // A second start must not clear the suspicion.
+            cluster.startReplica("b");
+            cluster.crashReplica("b");
+            TestReplica returned = cluster.startReplica("b");
+            cluster.startReplica("c").host.initializeCluster();
+            returned.host.initializeCluster();
+            assertNever(
+                    "b or c leads, or b serves",
+                    () -> cluster.findLeader().isPresent() || returned.getLog().canServeReads());
+
+            cluster.startReplica("a");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void doesNotElectAStaleReplicaWhileStillCatchingUp() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            cluster.crashReplica("c");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("b");
+            Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            waitUntil("a steps down", () -> cluster.findLeader().isEmpty());
+
+            // Replica a answers b's survey, but cannot save a vote, so it never leads and b never catches up.
+            CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+            cluster.crashReplica("a");
+            TestReplica witness = cluster.startReplica("a");
+            witness.beforeSync = diskRecovery::join;
+            try {
+                cluster.startReplica("c");
+                TestReplica returned = cluster.startReplica("b");
+                waitUntil(
+                        "b has surveyed its peers",
+                        () -> !returned.host.getMembers(0).isEmpty());
+                assertNever(
+                        "a replica leads, or b serves",
+                        () -> cluster.findLeader().isPresent()
+                                || returned.getLog().canServeReads());
+            } finally {
+                diskRecovery.complete(null);
+            }
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void detectsARollbackInPlaceThroughAPeerThatSawItsAcknowledgments() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            Path backup = createBackup(cluster, "b");
+            cluster.crashReplica("c");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("b");
+            TestFiles.rollBackInPlace(backup, cluster.getDataDirectory("b"));
+
+            TestReplica returned = cluster.startReplica("b");
+            assertNever("b serves", () -> returned.getLog().canServeReads());
+            cluster.crashReplica("a");
+            cluster.startReplica("c");
+            assertNever("b or c leads", () -> cluster.findLeader().isPresent());
+
+            cluster.startReplica("a");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void stopsWhenAWitnessOfItsRollbackAnswersLate() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            Path backup = createBackup(cluster, "b");
+            cluster.crashReplica("c");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("b");
+            TestFiles.rollBackInPlace(backup, cluster.getDataDirectory("b"));
+            cluster.getReplica("a").pause();
+            TestReplica returned = cluster.startReplica("b");
+            cluster.waitUntilServing("b");
+
+            cluster.getReplica("a").resume();
+            assertTrue(returned.fatalError.join().getMessage().contains("the disk was rolled back"));
+            cluster.crashReplica("b");
+            cluster.startReplica("b");
+            cluster.startReplica("c");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void recoversWhenEveryDiskIsACopyOnceAllArePresent() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            cluster.crashReplica("a");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("b");
+            cluster.crashReplica("c");
+            for (String name : TestCluster.NAMES) {
+                TestFiles.copyDirectory(cluster.getDataDirectory(name), directory.resolve("volume"));
+                TestFiles.copyDirectory(directory.resolve("volume"), cluster.getDataDirectory(name));
+            }
+
+            cluster.startReplica("a");
+            cluster.startReplica("b");
+            assertNever("a or b leads", () -> cluster.findLeader().isPresent());
+            cluster.startReplica("c");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void anyTwoIntactReplicasMakeProgressAfterAllCrashedUnderLoad() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            for (String absent : TestCluster.NAMES) {
+                try (BackgroundLoad load = new BackgroundLoad(cluster)) {
+                    cluster.commitCommands(20, 100);
+                    TestCluster.NAMES.forEach(cluster::crashReplica);
+                    for (String name : TestCluster.getOtherNames(absent)) {
+                        cluster.startReplica(name);
+                    }
+                }
+                cluster.assertNothingLost();
+                cluster.startReplica(absent);
+            }
+        }
+    }
+
+    @Test
+    void confirmsNothingThatAMajorityFailedToSyncAndStopsWithTheCause() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            String leader = cluster.waitForLeader();
+            List<String> followers = TestCluster.getOtherNames(leader);
+            for (String name : followers) {
+                cluster.getReplica(name).beforeSync = () -> {
+                    throw new IOException("Input/output error");
+                };
+            }
+
+            assertNotNull(cluster.proposeCommand(cluster.getReplica(leader), 8).join());
+
+            for (String name : followers) {
+                assertTrue(
+                        cluster.getReplica(name).fatalError.join().getMessage().contains("Input/output error"));
+                assertFalse(cluster.getReplica(name).getLog().canServeReads());
+                cluster.crashReplica(name);
+                cluster.startReplica(name);
+            }
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void leaderWhoseSyncFailsIsReplaced() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            String leader = cluster.waitForLeader();
+            cluster.getReplica(leader).beforeSync = () -> {
+                throw new IOException("No space left on device");
+            };
+            cluster.commitCommands(5, 100);
+
+            assertTrue(cluster.getReplica(leader).fatalError.join().getMessage().contains("No space left on device"));
+            waitUntil("another replica leads", () -> !cluster.waitForLeader().equals(leader));
+            cluster.crashReplica(leader);
+            cluster.startReplica(leader);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void catchesUpFromASnapshotUnderLoadAfterACrashHalfwayThroughIt() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.commitUntilLogIsTruncated();
+            cluster.crashReplica("c");
+            Disk.deleteDirectory(cluster.getDataDirectory("c"));
+            Path incoming = cluster.getLogDirectory("c").resolveSibling("incoming-checkpoint");
+            try (BackgroundLoad load = new BackgroundLoad(cluster)) {
+                TestReplica interrupted = cluster.startReplica("c", () -> {
+                    if (Files.exists(incoming.resolve("padding"))) {
+                        throw new IOException("crash after the first file");
+                    }
+                });
+                interrupted.fatalError.join();
+                cluster.crashReplica("c");
+                assertEquals(0, interrupted.getState().getRestoreCount());
+
+                cluster.startReplica("c");
+                cluster.waitUntilServing("c");
+            }
+            assertTrue(cluster.getReplica("c").getState().getRestoreCount() > 0);
+            cluster.assertNothingLost();
+
+            // The restored replica restarts, and counts as intact.
+            cluster.crashReplica("c");
+            cluster.crashReplica("a");
+            cluster.startReplica("c");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void restoresALostStateFromItsPeers() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.commitUntilLogIsTruncated();
+            cluster.crashReplica("a");
+            Disk.deleteDirectory(cluster.getDataDirectory("a").resolve("state"));
+            cluster.startReplica("a");
+            cluster.assertNothingLost();
+        }
+    }
+
+    private Path createBackup(TestCluster cluster, String name) throws IOException {
+        cluster.assertNothingLost();
+        cluster.crashReplica(name);
+        Path backup = directory.resolve("backup");
+        TestFiles.copyDirectory(cluster.getDataDirectory(name), backup);
+        cluster.startReplica(name);
+        cluster.assertNothingLost();
+        return backup;
+    }
+}

@@ -12,19 +12,23 @@ final class PendingRequest<R> {
     /** The decoder of one kind of request, and its result for an operation that timed out. */
     record Kind<R>(byte type, Function<ByteBuf, List<R>> decoder, R timeoutResult) {}
 
+    private static final int MAX_RETRY_DELAY_EXPONENT = 4;
+
     final int group;
     final long startNanos = System.nanoTime();
 
     /** Kept for retransmission, and released when the request ends. */
     final ByteBuf frame;
 
-    /** The node from which a reply is expected, or null if the request must be sent. */
+    /** The node from which a reply is expected, or null if there is no leader or it asked for a retry. */
     @Nullable
     NodeConnection destination;
 
     private final Kind<R> kind;
     private final int operationCount;
     private final Consumer<List<R>> callback;
+    private int retryCount;
+    private int ticksUntilRetry;
 
     PendingRequest(Kind<R> kind, int group, int operationCount, ByteBuf frame, Consumer<List<R>> callback) {
         this.kind = kind;
@@ -32,6 +36,17 @@ final class PendingRequest<R> {
         this.operationCount = operationCount;
         this.frame = frame;
         this.callback = callback;
+    }
+
+    /** The delay doubles, so that an overloaded leader does not receive the whole backlog again at every tick. */
+    void scheduleRetry() {
+        destination = null;
+        ticksUntilRetry = 1 << Math.min(retryCount++, MAX_RETRY_DELAY_EXPONENT);
+    }
+
+    /** Counts one tick, and returns whether the request must be sent now. */
+    boolean advanceRetryTimer() {
+        return destination == null && --ticksUntilRetry <= 0;
     }
 
     /** Runs {@code beforeCallback} and the callback, unless {@code body} is malformed and this method throws. */

@@ -215,7 +215,7 @@ public final class RaftStoreClient implements Store {
         pendingById.forEach((requestId, request) -> {
             if (request.startNanos - oldestStartNanos < 0) {
                 expired.add(Map.entry(requestId, request));
-            } else if (request.destination == null) {
+            } else if (request.advanceRetryTimer()) {
                 transmitRequest(request);
             }
         });
@@ -277,7 +277,7 @@ public final class RaftStoreClient implements Store {
             switch (type) {
                 case Messages.RESULT -> request.complete(body, () -> removeRequest(requestId));
                 case Messages.RETRY -> {
-                    if (node.equals(request.destination)) request.destination = null;
+                    if (node.equals(request.destination)) request.scheduleRetry();
                 }
                 case Messages.REJECTED -> {
                     removeRequest(requestId);

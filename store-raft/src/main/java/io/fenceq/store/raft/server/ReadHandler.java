@@ -29,6 +29,7 @@ final class ReadHandler implements AutoCloseable {
     /** After a slow request, the pool serves reads for this multiple of its duration. */
     private static final int OFFLOAD_DURATION_FACTOR = 10;
 
+    private static final long MAX_OFFLOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int THREAD_COUNT = 8;
     private static final int MAX_QUEUED_REQUESTS = 1024;
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
@@ -121,8 +122,9 @@ final class ReadHandler implements AutoCloseable {
                 addResult(result == null ? ReadResult.UNAVAILABLE : result);
                 long nowNanos = System.nanoTime();
                 long elapsedNanos = nowNanos - startNanos;
-                if (elapsedNanos > INLINE_BUDGET_NANOS)
-                    offloadEndNanos = nowNanos + OFFLOAD_DURATION_FACTOR * elapsedNanos;
+                if (elapsedNanos > INLINE_BUDGET_NANOS) {
+                    offloadEndNanos = nowNanos + Math.min(MAX_OFFLOAD_NANOS, OFFLOAD_DURATION_FACTOR * elapsedNanos);
+                }
                 if (elapsedNanos > budgetNanos && results.size() < operations.size()) return false;
             }
             if (connection.getEventLoop().inEventLoop()) {

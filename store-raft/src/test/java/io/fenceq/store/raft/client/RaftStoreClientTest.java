@@ -134,6 +134,16 @@ class RaftStoreClientTest {
     }
 
     @Test
+    void retriesWithBackoffWhileTheLeaderIsOverloaded() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        store.write(createAcquisition(0));
+        nodes.get(0).isOverloaded = true;
+        assertEquals(UNKNOWN, startWrite(store, createAcquisition(1)).get());
+        int attemptCount = nodes.get(0).overloadedProposalCount.get();
+        assertTrue(attemptCount >= 2 && attemptCount <= 10, "attemptCount=" + attemptCount);
+    }
+
+    @Test
     void waitsForInitialization() throws Exception {
         startNodes(WriteTimeouts.NONE);
         nodes.get(0).clusterId = Handshake.UNKNOWN_CLUSTER_ID;

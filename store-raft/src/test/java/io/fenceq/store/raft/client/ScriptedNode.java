@@ -31,6 +31,8 @@ final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteRe
 
     final AtomicInteger clientConnectionCount = new AtomicInteger();
     volatile long clusterId = 1;
+    final AtomicInteger overloadedProposalCount = new AtomicInteger();
+    volatile boolean isOverloaded;
     volatile boolean isSpaceLow;
     volatile Runnable beforeRead = () -> {};
     volatile Runnable beforeApply = () -> {};
@@ -95,6 +97,11 @@ final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteRe
     public void proposeCommand(ByteBuffer command, ProposalCallback<List<WriteResult>> callback) {
         if (!isLeader()) {
             callback.onFailed(ProposalFailure.NOT_LEADER);
+            return;
+        }
+        if (isOverloaded) {
+            overloadedProposalCount.incrementAndGet();
+            callback.onFailed(ProposalFailure.OVERLOADED);
             return;
         }
         beforeApply.run();

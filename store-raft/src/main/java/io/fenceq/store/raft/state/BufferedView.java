@@ -77,6 +77,8 @@ record BufferedView(
             int index = buffer.findMutation(shard, key, 0, key.length, buffer.getLimit(endPosition));
             if (index != MutationBuffer.NONE) return buffer.getValue(index, lease.shardTimeMillis());
         }
+        StoredKeyFilter filter = database.getKeyFilter(RowFamily.forFirstKeyByte(key[0]));
+        if (!filter.mayContain(filter.hashKey(shard, key, 0, key.length))) return null;
         return RowFormat.decodeValue(database.getStoredValue(RowFormat.encodeKey(shard, key)), lease.shardTimeMillis());
     }
 

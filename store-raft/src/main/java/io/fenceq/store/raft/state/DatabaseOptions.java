@@ -62,7 +62,9 @@ final class DatabaseOptions implements AutoCloseable {
         return createCommonOptions()
                 .setTableFormatConfig(table)
                 .setMemtableWholeKeyFiltering(true)
-                .setMemtablePrefixBloomSizeRatio(0.02);
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                // Halves the rewrites of the base level. Most lookups of retained rows end at the StoredKeyFilter.
+                .setLevel0FileNumCompactionTrigger(family == RowFamily.RETAINED ? 8 : 4);
     }
 
     private ColumnFamilyOptions createCommonOptions() {

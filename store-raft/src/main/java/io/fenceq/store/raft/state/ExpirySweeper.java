@@ -78,7 +78,7 @@ final class ExpirySweeper {
         long shardTimeMillis = storedTimesByShard.getOrDefault(shard, 0L);
         byte[] cursor = cursorsByRange.remove(range);
         byte[] fromKey = cursor != null ? cursor : RowFormat.encodeKey(shard);
-        byte[] toKey = RowFormat.encodeUpperBound(shard, (byte) 0xff);
+        byte[] toKey = RowFormat.encodeUpperBound(shard);
         byte[] valueHeader = new byte[RowFormat.MAX_VALUE_HEADER_BYTES];
         List<byte[]> expiredKeys = new ArrayList<>();
         int rowCount = 0;

@@ -10,6 +10,7 @@ import io.fenceq.store.raft.codec.WriteCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -55,12 +55,17 @@ final class GroupState implements AutoCloseable {
             new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
     /** The active buffer, followed by the previous one until it is written. */
     private final AtomicReference<List<MutationBuffer>> readableBuffers;
-    /** Each read holds the read lock. See {@link #waitForRunningReads}. */
-    private final ReadWriteLock readsLock = new ReentrantReadWriteLock();
+    /**
+     * The writer thread waits for running reads before each write. Later reads see every mutation of that write in the
+     * buffers, so the database is never newer than a read's view. It also waits before it reuses memory.
+     */
+    private final ReadBarrier reads = new ReadBarrier();
 
     private volatile long appliedIndex;
 
     // Only the apply thread uses these fields.
+    private final LeaseRecord[] leases = new LeaseRecord[WriteCodec.MAX_SHARD_COUNT];
+    private final IntList shardsOfEntry = new IntList();
     private final BitSet changedShards = new BitSet();
     private MutationBuffer activeBuffer;
     private int submittedMutationCount;
@@ -80,7 +85,11 @@ final class GroupState implements AutoCloseable {
             metadata = Metadata.readFrom(database.getRocksDb(), options);
         }
         appliedIndex = metadata.appliedIndex();
-        metadata.leasesByShard().forEach((shard, lease) -> heads.set(shard, new ShardHead(lease, 0)));
+        Arrays.fill(leases, LeaseRecord.INITIAL);
+        metadata.leasesByShard().forEach((shard, lease) -> {
+            leases[shard] = lease;
+            heads.set(shard, new ShardHead(lease, 0));
+        });
 
         bufferBytes = resources.getBufferBytes();
         activeBuffer = new MutationBuffer(bufferBytes);
@@ -93,6 +102,10 @@ final class GroupState implements AutoCloseable {
         compactor = new TombstoneCompactor(database, bufferBytes / 16);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::sweepRows);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
+        for (RowFamily family : RowFamily.values()) {
+            StoredKeyFilter filter = database.getKeyFilter(family);
+            tasks.startLoop("key-filter", Duration.ZERO, () -> filter.rebuildIfUseful(tasks, writerThread, reads));
+        }
     }
 
     long getAppliedIndex() {
@@ -101,14 +114,14 @@ final class GroupState implements AutoCloseable {
 
     WriteResult applyOperation(WriteOperation operation) {
         int shard = operation.shard();
-        LeaseRecord lease = getHead(shard).lease();
+        LeaseRecord lease = leases[shard];
         LeaseRules.Decision decision = LeaseRules.decideWrite(lease, operation);
         if (decision.appliesMutations())
             appendMutations(
                     shard, ((WriteOperation.Commit) operation).mutations().getEncoded());
         if (!decision.lease().equals(lease)) {
-            heads.setRelease(shard, new ShardHead(decision.lease(), activeBuffer.getEndPosition()));
-            changedShards.set(shard);
+            leases[shard] = decision.lease();
+            shardsOfEntry.add(shard);
         }
         return decision.result();
     }
@@ -118,6 +131,11 @@ final class GroupState implements AutoCloseable {
         if (index <= appliedIndex) {
             throw new IllegalStateException(
                     "log entry out of order: index=" + index + ", appliedIndex=" + appliedIndex);
+        }
+        activeBuffer.indexNewMutations();
+        for (int shard : shardsOfEntry.removeAll()) {
+            heads.setRelease(shard, new ShardHead(leases[shard], activeBuffer.getEndPosition()));
+            changedShards.set(shard);
         }
         appliedIndex = index;
         if (activeBuffer.isNearlyFull()) switchBuffers();
@@ -151,7 +169,7 @@ final class GroupState implements AutoCloseable {
     /** Returns null if the shard has not reached the operation's {@code minSequence}. Any thread may call it. */
     @Nullable
     ReadResult read(ReadOperation operation) {
-        readsLock.readLock().lock();
+        Lock read = reads.startRead();
         try {
             tasks.checkRunning();
             // The head is read first, so the buffers or the database hold every mutation before its position.
@@ -174,7 +192,7 @@ final class GroupState implements AutoCloseable {
             tasks.recordFailure(e);
             throw new IllegalStateException("cannot read shard " + operation.shard() + ": " + e.getMessage(), e);
         } finally {
-            readsLock.readLock().unlock();
+            read.unlock();
         }
     }
 
@@ -230,36 +248,26 @@ final class GroupState implements AutoCloseable {
         readableBuffers.set(List.of(activeBuffer, fullBuffer));
         spareBuffer = tasks.callTask(writerThread, () -> {
             readableBuffers.updateAndGet(buffers -> List.of(buffers.get(0)));
-            waitForRunningReads();
+            reads.waitForRunningReads();
             return fullBuffer.recycle(bufferBytes);
         });
     }
 
     /** Has the writer thread bring the database to the applied index. Call it only between entries. */
     private CompletableFuture<Void> submitWrite() {
-        Map<Integer, LeaseRecord> leases = new HashMap<>();
-        changedShards.stream().forEach(shard -> leases.put(shard, getHead(shard).lease()));
+        Map<Integer, LeaseRecord> changedLeases = new HashMap<>();
+        changedShards.stream().forEach(shard -> changedLeases.put(shard, leases[shard]));
         changedShards.clear();
-        Metadata metadata = new Metadata(appliedIndex, leases);
+        Metadata metadata = new Metadata(appliedIndex, changedLeases);
         MutationBuffer buffer = activeBuffer;
         int fromIndex = submittedMutationCount;
         int limit = buffer.getMutationCount();
         submittedMutationCount = limit;
         return tasks.runTask(writerThread, () -> {
-            waitForRunningReads();
+            reads.waitForRunningReads();
             writer.writeRange(buffer, fromIndex, limit, metadata);
             sweeper.onMetadataWritten(metadata);
         });
-    }
-
-    /**
-     * A read that starts after this call sees every mutation that was submitted before it, so the database is never newer
-     * than a read's view. Nor does such a read use a buffer that was removed from {@link #readableBuffers}.
-     */
-    @SuppressWarnings("LockNotBeforeTry") // The lock is only a barrier, so nothing runs under it.
-    private void waitForRunningReads() {
-        readsLock.writeLock().lock();
-        readsLock.writeLock().unlock();
     }
 
     private long computeChecksum(Snapshot snapshot) throws RocksDBException {

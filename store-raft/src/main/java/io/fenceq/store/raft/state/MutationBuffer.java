@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MutationBuffer {
     static final int NONE = -1;
+    /** The number of independent loads that are issued together, so that their cache misses overlap. */
+    static final int PREFETCH_COUNT = 32;
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int EXPECTED_MUTATION_BYTES = 64;
@@ -40,6 +42,10 @@ final class MutationBuffer {
     private long firstPosition;
     private int byteCount;
     private int mutationCount;
+    private int indexedCount;
+    /** Keeps the compiler from removing the loads that prefetch. Its value has no meaning. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     MutationBuffer(int byteCapacity) {
         this(byteCapacity, byteCapacity / EXPECTED_MUTATION_BYTES);
@@ -60,6 +66,7 @@ final class MutationBuffer {
         scanIndex = new ScanIndex(this);
         byteCount = 0;
         mutationCount = 0;
+        indexedCount = 0;
         return this;
     }
 
@@ -97,7 +104,8 @@ final class MutationBuffer {
         copy.firstPosition = firstPosition;
         copy.byteCount = byteCount;
         System.arraycopy(bytes, 0, copy.bytes, 0, byteCount);
-        for (int index = 0; index < mutationCount; index++) copy.indexMutation(getShard(index), getOffset(index));
+        for (int index = 0; index < mutationCount; index++) copy.addMutation(getShard(index), getOffset(index));
+        copy.indexNewMutations();
         return copy;
     }
 
@@ -107,8 +115,35 @@ final class MutationBuffer {
         MutationReader reader = new MutationReader(bytes, byteCount, encoded.length);
         byteCount += encoded.length;
         for (int offset = reader.getPosition(); reader.readNext(); offset = reader.getPosition()) {
-            indexMutation(shard, offset);
+            addMutation(shard, offset);
         }
+    }
+
+    /** Adds the appended mutations to the hash index, which must precede the publication of their positions. */
+    void indexNewMutations() {
+        while (indexedCount < mutationCount) {
+            int end = Math.min(mutationCount, indexedCount + PREFETCH_COUNT);
+            int sum = 0;
+            for (int index = indexedCount; index < end; index++)
+                sum += (int) slots[getFirstSlot(getUnindexedHash(index))];
+            for (int index = indexedCount; index < end; index++) {
+                int hash = getUnindexedHash(index);
+                long content = slots[getFirstSlot(hash)];
+                sum += bytes[getOffset((int) (content >>> 32) == hash ? Math.max(0, (int) content - 1) : index)];
+            }
+            prefetchSink = sum;
+            while (indexedCount < end) indexMutation(indexedCount++);
+        }
+    }
+
+    /** Loads {@link #PREFETCH_COUNT} of the mutations in {@code indexes}, from {@code start}, into the CPU cache. */
+    void prefetchMutations(int[] indexes, int start) {
+        int sum = 0;
+        for (int i = start; i < Math.min(indexes.length, start + PREFETCH_COUNT); i++) {
+            int offset = getOffset(indexes[i]);
+            sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_MUTATION_BYTES, bytes.length - 1)];
+        }
+        prefetchSink = sum;
     }
 
     /** Converts a published end position into a limit. A position after this buffer's end includes all of it. */
@@ -161,6 +196,10 @@ final class MutationBuffer {
         return MutationReader.isDeleteAt(bytes, getOffset(index));
     }
 
+    RowFamily getFamily(int index) {
+        return RowFamily.forFirstKeyByte((byte) getPrefix(index));
+    }
+
     int getShard(int index) {
         return getPrefix(index) >>> 8;
     }
@@ -193,20 +232,32 @@ final class MutationBuffer {
         return scanIndex;
     }
 
-    private void indexMutation(int shard, int offset) {
+    private void addMutation(int shard, int offset) {
         int keyOffset = MutationReader.getKeyOffsetAt(offset);
-        int keyLength = MutationReader.getKeyLengthAt(bytes, offset);
-        int hash = hashKey(shard, bytes, keyOffset, keyLength);
+        int index = mutationCount++;
+        fields[FIELD_COUNT * index + OFFSET] = offset;
+        fields[FIELD_COUNT * index + PREVIOUS_VERSION] =
+                hashKey(shard, bytes, keyOffset, MutationReader.getKeyLengthAt(bytes, offset));
+        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
+        fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] = shard << 8 | Byte.toUnsignedInt(bytes[keyOffset]);
+    }
+
+    /** Until a mutation is indexed, its PREVIOUS_VERSION field holds the hash of its key. */
+    private int getUnindexedHash(int index) {
+        return fields[FIELD_COUNT * index + PREVIOUS_VERSION];
+    }
+
+    private void indexMutation(int index) {
+        int hash = getUnindexedHash(index);
+        int shard = getShard(index);
+        int keyOffset = getKeyOffset(index);
+        int keyLength = getKeyLength(index);
         int slot = getFirstSlot(hash);
         while (slots[slot] != 0 && !isMatch(slots[slot], hash, shard, bytes, keyOffset, keyLength))
             slot = getNextSlot(slot);
 
-        int index = mutationCount++;
         int previous = (int) slots[slot] - 1;
-        fields[FIELD_COUNT * index + OFFSET] = offset;
         fields[FIELD_COUNT * index + PREVIOUS_VERSION] = previous;
-        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
-        fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] = shard << 8 | Byte.toUnsignedInt(bytes[keyOffset]);
         if (previous != NONE) fields[FIELD_COUNT * previous + NEXT_VERSION] = index;
         SLOT.setRelease(slots, slot, (long) hash << 32 | (index + 1));
     }

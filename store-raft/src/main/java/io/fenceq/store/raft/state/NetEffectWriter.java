@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.state;
 
-import io.fenceq.store.MutationReader;
-import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -11,14 +9,10 @@ import org.rocksdb.WriteBatch;
  * database may hold the key. It runs on the writer thread, the only one that changes the database.
  */
 final class NetEffectWriter {
-    /** Opening an iterator costs about as much as this many point lookups. */
-    private static final int MIN_KEYS_FOR_RANGE_CHECK = 8;
-    /** One point lookup costs about as much as this many iterator steps. */
-    private static final int STEPS_PER_LOOKUP = 2;
-
     private final RowDatabase database;
     private final LongAdder putCount = new LongAdder();
     private final LongAdder tombstoneCount = new LongAdder();
+    private int lastBatchBytes;
 
     NetEffectWriter(RowDatabase database) {
         this.database = database;
@@ -37,104 +31,41 @@ final class NetEffectWriter {
         int[] indexes = selectMutations(buffer, fromIndex, limit);
         // A memtable inserts sorted keys several times faster than random ones.
         KeySorter.sortByKey(buffer, indexes);
-        try (WriteBatch batch = new WriteBatch()) {
-            for (int index : indexes) addMutation(buffer, index, batch);
+        EncodedBatch rows = new EncodedBatch(lastBatchBytes + lastBatchBytes / 8);
+        for (int i = 0; i < indexes.length; i++) {
+            if (i % MutationBuffer.PREFETCH_COUNT == 0) buffer.prefetchMutations(indexes, i);
+            int familyId = database.getFamilyId(buffer.getFamily(indexes[i]));
+            rows.addMutation(familyId, buffer.getShard(indexes[i]), buffer.getBytes(), buffer.readMutation(indexes[i]));
+        }
+        lastBatchBytes = rows.getSizeBytes();
+        try (WriteBatch batch = rows.toWriteBatch()) {
             metadata.writeTo(batch);
             database.writeBatch(batch);
         }
     }
 
-    private int[] selectMutations(MutationBuffer buffer, int fromIndex, int limit) throws RocksDBException {
+    /** Also adds the keys of the selected puts to the key filters. */
+    private int[] selectMutations(MutationBuffer buffer, int fromIndex, int limit) {
         IntList selected = new IntList();
-        IntList[][] transientKeys = new IntList[1 << 8][];
+        int deleteCount = 0;
         for (int index = fromIndex; index < limit; index++) {
             if (!buffer.isLastVersion(index, limit)) continue;
-            // A delete without an earlier mutation in the range nearly always has a stored row, so it is not checked.
-            if (buffer.getPreviousVersion(index) >= fromIndex && buffer.isDelete(index)) {
-                getKeysOfPrefix(transientKeys, buffer.getPrefix(index)).add(index);
-            } else {
+            StoredKeyFilter filter = database.getKeyFilter(buffer.getFamily(index));
+            long hash = filter.hashKey(
+                    buffer.getShard(index), buffer.getBytes(), buffer.getKeyOffset(index), buffer.getKeyLength(index));
+            if (!buffer.isDelete(index)) {
+                filter.addKey(hash);
+                selected.add(index);
+            } else if (filter.mayContain(hash)) {
+                deleteCount++;
                 selected.add(index);
             }
         }
-        for (IntList[] keysByShard : transientKeys) {
-            for (int shard = 0; keysByShard != null && shard < keysByShard.length; shard++) {
-                if (keysByShard[shard] == null) continue;
-                int[] deletes = keysByShard[shard].removeAll();
-                if (!selectByRange(buffer, deletes, fromIndex, limit, selected))
-                    selectByLookup(buffer, deletes, selected);
-            }
-        }
-        return selected.removeAll();
-    }
-
-    private static IntList getKeysOfPrefix(IntList[][] keysByFirstByteAndShard, int prefix) {
-        int firstKeyByte = prefix & 0xff;
-        int shard = prefix >>> 8;
-        IntList[] keysByShard = keysByFirstByteAndShard[firstKeyByte];
-        if (keysByShard == null || keysByShard.length <= shard) {
-            keysByShard = keysByShard == null ? new IntList[shard + 1] : Arrays.copyOf(keysByShard, 2 * shard);
-            keysByFirstByteAndShard[firstKeyByte] = keysByShard;
-        }
-        if (keysByShard[shard] == null) keysByShard[shard] = new IntList();
-        return keysByShard[shard];
-    }
-
-    /**
-     * Selects those of {@code deletes}, which have one prefix, whose key is stored, by iterating the stored rows of that
-     * prefix. Returns false, and selects nothing, if there are too many of them.
-     */
-    private boolean selectByRange(MutationBuffer buffer, int[] deletes, int fromIndex, int limit, IntList selected)
-            throws RocksDBException {
-        if (deletes.length < MIN_KEYS_FOR_RANGE_CHECK) return false;
-        int shard = buffer.getShard(deletes[0]);
-        byte firstKeyByte = (byte) buffer.getPrefix(deletes[0]);
-        int stepLimit = STEPS_PER_LOOKUP * deletes.length;
-        IntList stored = new IntList();
-        try (RangeIterator rows = new RangeIterator(
-                database,
-                RowFamily.forFirstKeyByte(firstKeyByte),
-                RowFormat.encodeKey(shard, firstKeyByte),
-                RowFormat.encodeUpperBound(shard, firstKeyByte),
-                stepLimit)) {
-            for (int stepCount = 0; rows.hasRow(); stepCount++, rows.moveToNext()) {
-                if (stepCount == stepLimit) return false;
-                byte[] key = rows.getStoredKey();
-                int index = buffer.findMutation(
-                        shard, key, RowFormat.SHARD_BYTES, key.length - RowFormat.SHARD_BYTES, limit);
-                if (index >= fromIndex && buffer.getPreviousVersion(index) >= fromIndex && buffer.isDelete(index))
-                    stored.add(index);
-            }
-            if (rows.hasReachedSkipLimit()) return false;
-        }
-        for (int index : stored.removeAll()) selected.add(index);
-        return true;
-    }
-
-    private void selectByLookup(MutationBuffer buffer, int[] deletes, IntList selected) throws RocksDBException {
-        for (int index : deletes) {
-            if (database.getStoredValue(encodeKey(buffer, index)) != null) selected.add(index);
-        }
-    }
-
-    private void addMutation(MutationBuffer buffer, int index, WriteBatch batch) throws RocksDBException {
-        byte[] key = encodeKey(buffer, index);
-        MutationReader mutation = buffer.readMutation(index);
-        if (mutation.isDelete()) {
-            batch.delete(database.getHandle(RowFormat.getFamily(key)), key);
-            tombstoneCount.increment();
-        } else {
-            byte[] value = RowFormat.encodeValue(
-                    buffer.getBytes(),
-                    mutation.getValueOffset(),
-                    mutation.getValueLength(),
-                    mutation.getExpiresAtMillis());
-            batch.put(database.getHandle(RowFormat.getFamily(key)), key, value);
-            putCount.increment();
-        }
-    }
-
-    private static byte[] encodeKey(MutationBuffer buffer, int index) {
-        return RowFormat.encodeKey(
-                buffer.getShard(index), buffer.getBytes(), buffer.getKeyOffset(index), buffer.getKeyLength(index));
+        for (RowFamily family : RowFamily.values())
+            database.getKeyFilter(family).flushKeys();
+        int[] indexes = selected.removeAll();
+        putCount.add(indexes.length - deleteCount);
+        tombstoneCount.add(deleteCount);
+        return indexes;
     }
 }

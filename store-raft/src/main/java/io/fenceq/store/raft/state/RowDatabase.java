@@ -36,7 +36,9 @@ final class RowDatabase implements AutoCloseable {
     private final DatabaseOptions options;
     private final RocksDB rocksDb;
     private final List<ColumnFamilyHandle> allHandles = new ArrayList<>();
-    private final Map<RowFamily, ColumnFamilyHandle> handlesByFamily = new EnumMap<>(RowFamily.class);
+    private final Map<RowFamily, Family> families = new EnumMap<>(RowFamily.class);
+
+    private record Family(ColumnFamilyHandle handle, int id, StoredKeyFilter keyFilter) {}
 
     RowDatabase(Path directory, StorageResources resources, boolean isNew) throws RocksDBException {
         options = new DatabaseOptions(resources);
@@ -52,8 +54,15 @@ final class RowDatabase implements AutoCloseable {
             options.close();
             throw e;
         }
-        for (RowFamily family : RowFamily.values())
-            handlesByFamily.put(family, allHandles.get(handlesByFamily.size() + 1));
+        for (RowFamily family : RowFamily.values()) {
+            ColumnFamilyHandle handle = allHandles.get(families.size() + 1);
+            families.put(
+                    family,
+                    new Family(
+                            handle,
+                            handle.getID(),
+                            new StoredKeyFilter(this, family, resources.getKeyFilterBytes(family))));
+        }
     }
 
     RocksDB getRocksDb() {
@@ -61,7 +70,15 @@ final class RowDatabase implements AutoCloseable {
     }
 
     ColumnFamilyHandle getHandle(RowFamily family) {
-        return Objects.requireNonNull(handlesByFamily.get(family));
+        return Objects.requireNonNull(families.get(family)).handle();
+    }
+
+    int getFamilyId(RowFamily family) {
+        return Objects.requireNonNull(families.get(family)).id();
+    }
+
+    StoredKeyFilter getKeyFilter(RowFamily family) {
+        return Objects.requireNonNull(families.get(family)).keyFilter();
     }
 
     byte @Nullable [] getStoredValue(byte[] storedKey) throws RocksDBException {
@@ -111,11 +128,16 @@ final class RowDatabase implements AutoCloseable {
         } catch (RocksDBException e) {
             throw new IllegalStateException("cannot read RocksDB's properties", e);
         }
+        for (Family family : families.values()) {
+            statistics.merge("key_filter_bytes", family.keyFilter().getSizeBytes(), Long::sum);
+            statistics.merge("key_filter_builds_total", family.keyFilter().getBuildCount(), Long::sum);
+        }
         return statistics;
     }
 
     @Override
     public void close() {
+        families.values().forEach(family -> family.keyFilter().releaseMemory());
         snapshots.forEach(rocksDb::releaseSnapshot);
         allHandles.forEach(ColumnFamilyHandle::close);
         rocksDb.close();

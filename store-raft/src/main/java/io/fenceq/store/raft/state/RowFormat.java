@@ -12,27 +12,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowFormat {
     static final int SHARD_BYTES = Short.BYTES;
+    static final int MAX_STORED_KEY_BYTES = SHARD_BYTES + Mutations.MAX_KEY_BYTES;
     static final int MAX_VALUE_HEADER_BYTES = 1 + Long.BYTES;
 
     private RowFormat() {}
 
     static byte[] encodeKey(int shard, byte... key) {
-        return encodeKey(shard, key, 0, key.length);
-    }
-
-    static byte[] encodeKey(int shard, byte[] source, int keyOffset, int keyLength) {
-        byte[] storedKey = new byte[SHARD_BYTES + keyLength];
+        byte[] storedKey = new byte[SHARD_BYTES + key.length];
         storedKey[0] = (byte) (shard >> 8);
         storedKey[1] = (byte) shard;
-        System.arraycopy(source, keyOffset, storedKey, SHARD_BYTES, keyLength);
+        System.arraycopy(key, 0, storedKey, SHARD_BYTES, key.length);
         return storedKey;
     }
 
-    /** Returns a stored key above every stored key of {@code shard} that starts with {@code firstKeyByte} or less. */
-    static byte[] encodeUpperBound(int shard, byte firstKeyByte) {
+    /** Returns a stored key above every stored key of {@code shard}, and below those of the next shard. */
+    static byte[] encodeUpperBound(int shard) {
         byte[] key = new byte[Mutations.MAX_KEY_BYTES + 1];
         Arrays.fill(key, (byte) 0xff);
-        key[0] = firstKeyByte;
         return encodeKey(shard, key);
     }
 
@@ -48,13 +44,16 @@ final class RowFormat {
         return RowFamily.forFirstKeyByte(storedKey[SHARD_BYTES]);
     }
 
-    static byte[] encodeValue(byte[] source, int valueOffset, int valueLength, long expiresAtMillis) {
-        ByteBuffer output = expiresAtMillis == Mutations.NEVER_EXPIRES
-                ? ByteBuffer.allocate(1 + valueLength).put((byte) 0)
-                : ByteBuffer.allocate(MAX_VALUE_HEADER_BYTES + valueLength)
-                        .put((byte) 1)
-                        .putLong(expiresAtMillis);
-        return output.put(source, valueOffset, valueLength).array();
+    static int getValueHeaderBytes(long expiresAtMillis) {
+        return expiresAtMillis == Mutations.NEVER_EXPIRES ? 1 : MAX_VALUE_HEADER_BYTES;
+    }
+
+    static void putValueHeader(long expiresAtMillis, ByteBuffer output) {
+        if (expiresAtMillis == Mutations.NEVER_EXPIRES) {
+            output.put((byte) 0);
+        } else {
+            output.put((byte) 1).putLong(expiresAtMillis);
+        }
     }
 
     /** Reads only the first {@link #MAX_VALUE_HEADER_BYTES} bytes of {@code storedValue}. */

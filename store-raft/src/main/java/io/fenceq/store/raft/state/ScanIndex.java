@@ -28,7 +28,7 @@ final class ScanIndex {
     synchronized List<int[]> getRuns(int firstPrefix, int lastPrefix, int limit) {
         for (; indexedCount < limit; indexedCount++) {
             int prefix = buffer.getPrefix(indexedCount);
-            if (RowFamily.forFirstKeyByte((byte) prefix) == RowFamily.SCANNED
+            if (buffer.getFamily(indexedCount) == RowFamily.SCANNED
                     && buffer.getPreviousVersion(indexedCount) == MutationBuffer.NONE) {
                 runsByPrefix
                         .computeIfAbsent(prefix, unused -> new SortedRuns())

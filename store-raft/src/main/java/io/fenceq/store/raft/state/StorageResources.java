@@ -12,8 +12,9 @@ import org.rocksdb.WriteBufferManager;
 /**
  * The memory that the state machines of one process share. Close it after them.
  *
- * <p>Of the budget, 3/4 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. 3/32 is Java heap
- * for the mutation buffers. The rest is left for write batches and compactions.
+ * <p>Of the budget, 5/8 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. Mutation buffers take
+ * 3/32, on the heap, and key filters up to 5/32, as direct memory. The rest is left for write batches, compactions and the
+ * rebuilding of a key filter.
  */
 public final class StorageResources implements AutoCloseable {
     public static final long DEFAULT_MEMORY_BUDGET_BYTES = 2L << 30;
@@ -22,7 +23,7 @@ public final class StorageResources implements AutoCloseable {
     /** A larger buffer coalesces little more, and lengthens the replay after a restart. */
     private static final int MAX_BUFFER_BYTES = 64 << 20;
 
-    private final int bufferBytes;
+    private final long groupBudgetBytes;
     private final Cache cache;
     private final WriteBufferManager memtableBudget;
 
@@ -38,9 +39,10 @@ public final class StorageResources implements AutoCloseable {
         NativeLibraryLoader.getInstance()
                 .loadLibrary(Files.createDirectories(dataDirectory).toString());
         RocksDB.loadLibrary();
-        bufferBytes = (int) Math.min(MAX_BUFFER_BYTES, memoryBudgetBytes / 32 / groupCount);
+        // With a small heap, buffers take at most 3/16 of it, and filters 5/16 of the equal limit on direct memory.
+        groupBudgetBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory()) * 2 / groupCount;
         cache = new LRUCache(
-                memoryBudgetBytes / 4 * 3,
+                memoryBudgetBytes / 8 * 5,
                 /* numShardBits= */ -1,
                 /* strictCapacityLimit= */ false,
                 /* highPriPoolRatio= */ 0.9);
@@ -49,7 +51,12 @@ public final class StorageResources implements AutoCloseable {
 
     /** Returns the capacity for encoded mutations of each of a group's two {@link MutationBuffer}s. */
     int getBufferBytes() {
-        return bufferBytes;
+        return (int) Math.min(MAX_BUFFER_BYTES, groupBudgetBytes / 32);
+    }
+
+    /** Returns the size limit of a group's {@link StoredKeyFilter}. */
+    long getKeyFilterBytes(RowFamily family) {
+        return groupBudgetBytes / (family == RowFamily.RETAINED ? 8 : 64);
     }
 
     Cache getCache() {

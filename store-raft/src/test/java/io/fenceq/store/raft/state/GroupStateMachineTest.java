@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class GroupStateMachineTest {
@@ -55,11 +54,12 @@ final class GroupStateMachineTest {
         }
     }
 
-    /** The counts make the writer check the keys by lookup, by range, and by lookup after a range with too many rows. */
-    @ParameterizedTest
-    @CsvSource({"1, 1", "500, 10", "20, 1000"})
-    void writesTombstonesOnlyForStoredRows(int transientCount, int storedCount) throws IOException {
+    @Test
+    void writesTombstonesOnlyForStoredRows() throws IOException {
+        int storedCount = 10;
+        int transientCount = 100;
         try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            waitForKeyFilters(replica);
             for (int kind : List.of(SCANNED, UNSCANNED, RETAINED))
                 putRows(replica, kind, 0, storedCount, NEVER_EXPIRES);
             replica.flushState();
@@ -73,7 +73,24 @@ final class GroupStateMachineTest {
             assertEquals(3, replica.getStatistic("written_tombstones_total"));
 
             replica.restart();
+            waitForKeyFilters(replica);
+            for (int kind : List.of(SCANNED, UNSCANNED, RETAINED)) assertNotNull(getValue(replica, kind, 0));
             for (int kind : List.of(SCANNED, UNSCANNED, RETAINED)) assertNull(getValue(replica, kind, storedCount - 1));
+        }
+    }
+
+    @Test
+    void findsEveryRowWhileKeyFilterGrows() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, 4 * SMALL_BUDGET_BYTES)) {
+            waitForKeyFilters(replica);
+            int rowCount = 0;
+            while (replica.getStatistic("key_filter_builds_total") == RowFamily.values().length) {
+                assertTrue(rowCount < 10_000_000, "the key filter did not grow");
+                putRows(replica, RETAINED, rowCount, rowCount + 100, NEVER_EXPIRES);
+                rowCount += 100;
+            }
+            replica.flushState();
+            for (int row = 0; row < rowCount; row++) assertNotNull(getValue(replica, RETAINED, row));
         }
     }
 
@@ -268,6 +285,10 @@ final class GroupStateMachineTest {
                     shardTimeMillis, mutations -> mutations.put(createKey(RETAINED, row), value, expiresAtMillis));
             return replica.getMachine().computeChecksum().join();
         }
+    }
+
+    private static void waitForKeyFilters(TestReplica replica) {
+        retryUntil(() -> replica.getStatistic("key_filter_builds_total"), count -> count == RowFamily.values().length);
     }
 
     private static void putRows(TestReplica replica, int kind, int fromRow, int toRow, long expiresAtMillis) {

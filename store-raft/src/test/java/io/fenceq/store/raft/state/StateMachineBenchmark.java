@@ -41,7 +41,7 @@ final class StateMachineBenchmark {
 
     private static final int TASKS_PER_ENTRY = 50;
     /** Reads run on the driver's thread for only one task in this many, so that they do not limit its rate. */
-    private static final int READ_SAMPLE_INTERVAL = 16;
+    private static final int READ_SAMPLE_INTERVAL = Integer.getInteger("readInterval", 16);
 
     private static final int SCAN_PAGE_ROWS = 256;
     private static final long FLUSH_LOG_BYTES = 256 << 20;
@@ -252,7 +252,12 @@ final class StateMachineBenchmark {
         Map<String, Long> millisByName = new TreeMap<>();
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                String[] stat = Files.readString(thread.resolve("stat")).split("[()]", -1);
+                String[] stat;
+                try {
+                    stat = Files.readString(thread.resolve("stat")).split("[()]", -1);
+                } catch (IOException threadEnded) {
+                    continue;
+                }
                 String[] fields = stat[2].split(" ", -1);
                 long tickCount = Long.parseLong(fields[12]) + Long.parseLong(fields[13]);
                 millisByName.merge(stat[1].replaceAll("[-#0-9]+$", ""), 10 * tickCount, Long::sum);

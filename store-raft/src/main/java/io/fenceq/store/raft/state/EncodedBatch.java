@@ -1,0 +1,62 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.MutationReader;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Builds a RocksDB write batch in its serialized form, which is also the record format of RocksDB's write-ahead log (see
+ * its db/write_batch.cc). That takes one JNI call per batch instead of one per row.
+ */
+final class EncodedBatch {
+    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+    private static final byte COLUMN_FAMILY_DELETION = 4;
+    private static final byte COLUMN_FAMILY_VALUE = 5;
+    private static final int MAX_VARINT_BYTES = 5;
+    private static final int MAX_RECORD_OVERHEAD_BYTES =
+            1 + 3 * MAX_VARINT_BYTES + RowFormat.SHARD_BYTES + RowFormat.MAX_VALUE_HEADER_BYTES;
+
+    private ByteBuffer output;
+    private int recordCount;
+
+    EncodedBatch(int expectedBytes) {
+        output = ByteBuffer.allocate(HEADER_BYTES + expectedBytes).position(HEADER_BYTES);
+    }
+
+    int getSizeBytes() {
+        return output.position();
+    }
+
+    /** Adds the current mutation of {@code mutation}, which reads {@code source}. */
+    void addMutation(int familyId, int shard, byte[] source, MutationReader mutation) {
+        int maxBytes = MAX_RECORD_OVERHEAD_BYTES + mutation.getKeyLength() + mutation.getValueLength();
+        if (maxBytes > output.remaining()) {
+            output = ByteBuffer.allocate(Math.addExact(maxBytes, 2 * output.position()))
+                    .put(output.flip());
+        }
+        output.put(mutation.isDelete() ? COLUMN_FAMILY_DELETION : COLUMN_FAMILY_VALUE);
+        putVarint(familyId);
+        putVarint(RowFormat.SHARD_BYTES + mutation.getKeyLength());
+        output.putShort((short) shard).put(source, mutation.getKeyOffset(), mutation.getKeyLength());
+        if (!mutation.isDelete()) {
+            putVarint(RowFormat.getValueHeaderBytes(mutation.getExpiresAtMillis()) + mutation.getValueLength());
+            RowFormat.putValueHeader(mutation.getExpiresAtMillis(), output);
+            output.put(source, mutation.getValueOffset(), mutation.getValueLength());
+        }
+        recordCount++;
+    }
+
+    /** The caller closes the result. */
+    WriteBatch toWriteBatch() {
+        output.duplicate().order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, recordCount);
+        return new WriteBatch(Arrays.copyOf(output.array(), output.position()));
+    }
+
+    private void putVarint(int value) {
+        int remaining = value;
+        for (; remaining >= 0x80; remaining >>>= 7) output.put((byte) (remaining | 0x80));
+        output.put((byte) remaining);
+    }
+}

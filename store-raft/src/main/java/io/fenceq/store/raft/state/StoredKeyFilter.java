@@ -1,0 +1,166 @@
+package io.fenceq.store.raft.state;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Tells with one memory access that a column family does not hold a key. That saves a missing Get from probing a filter in
+ * every level of the LSM tree, and a short-lived row from leaving a tombstone.
+ *
+ * <p>Invariant: a published filter contains every key that has a row in the column family. The writer thread adds a key
+ * before it writes the row. A background scan builds the filter after the start, and again when it is full or holds mostly
+ * deleted keys. Before the first build, and as the keys outgrow the size limit, it only answers "maybe" more often.
+ */
+final class StoredKeyFilter {
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+    /** At 12 bits per key, about 1% of the absent keys pass. */
+    private static final int KEYS_PER_WORD = 5;
+
+    /** With more keys than this multiple of its capacity, a filter is not worth its scan. */
+    private static final int MAX_USEFUL_OVERLOAD = 4;
+
+    private static final int GROWTH_FACTOR = 4;
+    private static final int MAX_SIZE_PER_MIN_SIZE = 16;
+
+    private final RowDatabase database;
+    private final RowFamily family;
+    private final int maxWordCount;
+    private final LongAdder buildCount = new LongAdder();
+    private final long hashSeed = ThreadLocalRandom.current().nextLong();
+
+    private volatile @Nullable WordBloomFilter published;
+    /** The filter that is being built, from its allocation on. */
+    private volatile @Nullable WordBloomFilter unpublished;
+    /** The number of keys that the writer thread has added since the last build began. */
+    private volatile long addedCount;
+
+    // Only the writer thread uses these fields.
+    private final long[] pendingHashes = new long[Long.SIZE];
+    private int pendingCount;
+    private @Nullable WordBloomFilter building;
+
+    /** Only the thread that builds uses it. */
+    private long scannedCount;
+
+    StoredKeyFilter(RowDatabase database, RowFamily family, long maxBytes) {
+        this.database = database;
+        this.family = family;
+        maxWordCount = (int) (Math.min(Integer.MAX_VALUE, maxBytes) / Long.BYTES);
+    }
+
+    long hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
+        return Hashes.hashBytes(hashSeed + shard, key, keyOffset, keyLength);
+    }
+
+    boolean mayContain(long hash) {
+        WordBloomFilter filter = published;
+        return filter == null || filter.mayContain(hash);
+    }
+
+    long getBuildCount() {
+        return buildCount.sum();
+    }
+
+    /** Returns 0 before the first build. */
+    long getSizeBytes() {
+        WordBloomFilter filter = published;
+        return filter == null ? 0 : (long) filter.getWordCount() * Long.BYTES;
+    }
+
+    /** Runs on the writer thread, which calls {@link #flushKeys} before it writes the row, in the same task. */
+    void addKey(long hash) {
+        pendingHashes[pendingCount++] = hash;
+        if (pendingCount == pendingHashes.length) flushKeys();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the writer thread updates addedCount.
+    void flushKeys() {
+        WordBloomFilter filter = published;
+        if (building != null) building.addHashes(pendingHashes, pendingCount);
+        // An overfull filter takes most new keys for known ones, so then every key counts.
+        int newCount = filter == null ? pendingCount : filter.addHashes(pendingHashes, pendingCount);
+        addedCount += filter != null && addedCount < getCapacity(filter.getWordCount()) ? newCount : pendingCount;
+        pendingCount = 0;
+    }
+
+    /** Builds a new filter if that would help. Returns the delay before the next call. */
+    Duration rebuildIfUseful(BackgroundTasks tasks, Executor writerThread, ReadBarrier reads) throws RocksDBException {
+        WordBloomFilter current = published;
+        long keyCount = scannedCount + addedCount;
+        if (current != null && keyCount <= getCapacity(current.getWordCount())) return CHECK_INTERVAL;
+
+        long rowCount = Math.max(
+                0, database.getRocksDb().getLongProperty(database.getHandle(family), "rocksdb.estimate-num-keys"));
+        int wordCount = (int) Math.min(
+                maxWordCount,
+                Math.max(
+                        maxWordCount / MAX_SIZE_PER_MIN_SIZE,
+                        GROWTH_FACTOR * Math.max(rowCount, scannedCount) / KEYS_PER_WORD));
+        if (rowCount > MAX_USEFUL_OVERLOAD * getCapacity(maxWordCount)) return CHECK_INTERVAL;
+        // The second condition pays for each scanned row with an added key, whatever the error of the estimate.
+        boolean hasMostlyDeletedKeys =
+                2 * rowCount < keyCount && addedCount >= Math.min(scannedCount, getCapacity(wordCount));
+        if (current == null || wordCount > current.getWordCount() || hasMostlyDeletedKeys) {
+            WordBloomFilter filter = new WordBloomFilter(wordCount);
+            unpublished = filter;
+            // Each batch is either written before the scan starts, or adds its keys to the new filter.
+            tasks.runTask(writerThread, () -> startBuild(filter)).join();
+            scanKeys(filter, tasks);
+            tasks.runTask(writerThread, () -> publishFilter(filter, reads)).join();
+        }
+        return CHECK_INTERVAL;
+    }
+
+    /** No other method may be running. */
+    void releaseMemory() {
+        if (published != null) published.releaseMemory();
+        if (unpublished != null) unpublished.releaseMemory();
+    }
+
+    private void startBuild(WordBloomFilter filter) {
+        building = filter;
+        addedCount = 0;
+    }
+
+    private void publishFilter(WordBloomFilter filter, ReadBarrier reads) {
+        WordBloomFilter replaced = published;
+        published = filter;
+        building = null;
+        unpublished = null;
+        buildCount.increment();
+        reads.waitForRunningReads();
+        if (replaced != null) replaced.releaseMemory();
+    }
+
+    private void scanKeys(WordBloomFilter filter, BackgroundTasks tasks) throws RocksDBException {
+        long[] hashes = new long[Long.SIZE];
+        byte[] key = new byte[RowFormat.MAX_STORED_KEY_BYTES];
+        scannedCount = 0;
+        try (ReadOptions options = new ReadOptions().setFillCache(false);
+                RocksIterator rows = database.getRocksDb().newIterator(database.getHandle(family), options)) {
+            rows.seekToFirst();
+            while (rows.isValid()) {
+                tasks.checkRunning();
+                int count = 0;
+                for (; count < hashes.length && rows.isValid(); count++, rows.next()) {
+                    int keyLength = rows.key(key) - RowFormat.SHARD_BYTES;
+                    hashes[count] = hashKey(RowFormat.decodeShard(key), key, RowFormat.SHARD_BYTES, keyLength);
+                }
+                filter.addHashes(hashes, count);
+                scannedCount += count;
+            }
+            rows.status();
+        }
+    }
+
+    private static long getCapacity(int wordCount) {
+        return (long) KEYS_PER_WORD * wordCount;
+    }
+}

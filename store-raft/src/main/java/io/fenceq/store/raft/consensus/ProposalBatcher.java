@@ -9,12 +9,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Packs commands into log entries, on the event loop. An idle group appends a command within the same loop iteration.
- * While {@link #MAX_ENTRIES_IN_FLIGHT} entries are unapplied, commands wait and then share one entry, so the Raft
- * library's cost per entry does not grow with the load.
+ * A busy group starts one entry per {@link #MIN_ENTRY_INTERVAL_NANOS}, or one whenever it is full, because an entry costs
+ * an fsync and several thread wake-ups on every replica, whatever its size. See journal/raft-library.md.
  *
  * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands.
  */
@@ -22,7 +23,8 @@ final class ProposalBatcher<R> {
     static final byte COMMANDS_ENTRY = 1;
     static final byte CHECKSUM_ENTRY = 2;
 
-    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+    private static final int MAX_ENTRIES_IN_FLIGHT = 3;
+    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -36,10 +38,19 @@ final class ProposalBatcher<R> {
     private final Leadership leadership;
     private final Consumer<Task> appender;
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
-    private final Runnable appendTask = this::appendEntries;
+    private boolean isAppendQueued;
+    private boolean isTimerRunning;
+    private final Runnable queuedAppend = () -> {
+        isAppendQueued = false;
+        appendEntries();
+    };
+    private final Runnable timedAppend = () -> {
+        isTimerRunning = false;
+        appendEntries();
+    };
     private long waitingBytes;
     private int entriesInFlight;
-    private boolean isAppendScheduled;
+    private long nextEntryNanos = System.nanoTime();
 
     ProposalBatcher(GroupContext context, Leadership leadership, Consumer<Task> appender) {
         this.context = context;
@@ -55,20 +66,39 @@ final class ProposalBatcher<R> {
         }
         waitingProposals.add(new Proposal<>(command, callback));
         waitingBytes += command.remaining() + PROPOSAL_OVERHEAD_BYTES;
-        if (!isAppendScheduled && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
-            isAppendScheduled = true;
-            context.runLater(appendTask);
+        if (!isAppendQueued && isEntryDue()) {
+            // Queued, so that the commands that the loop is still reading join the same entry.
+            isAppendQueued = true;
+            context.runLater(queuedAppend);
+        } else {
+            startIntervalTimer();
         }
     }
 
-    /** Appends what the limit allows, or fails every waiting command if leadership has ended. */
+    /** Appends what the limits allow, or fails every waiting command if leadership has ended. */
     void appendEntries() {
-        isAppendScheduled = false;
         while (!waitingProposals.isEmpty() && !leadership.isLeader()) {
             removeProposal().callback().onFailed(ProposalFailure.NOT_LEADER);
         }
-        while (!waitingProposals.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+        while (isEntryDue()) {
             appendEntry();
+        }
+        startIntervalTimer();
+    }
+
+    private boolean canAppend() {
+        return !waitingProposals.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT;
+    }
+
+    private boolean isEntryDue() {
+        return canAppend() && (waitingBytes >= MAX_ENTRY_BYTES || System.nanoTime() - nextEntryNanos >= 0);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+    private void startIntervalTimer() {
+        if (canAppend() && !isAppendQueued && !isTimerRunning) {
+            isTimerRunning = true;
+            context.eventLoop().schedule(timedAppend, nextEntryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
@@ -91,6 +121,7 @@ final class ProposalBatcher<R> {
             batch.callbacks.add(proposal.callback());
         }
         entriesInFlight++;
+        nextEntryNanos = System.nanoTime() + MIN_ENTRY_INTERVAL_NANOS;
         appender.accept(new Task(entry.flip(), batch, leadership.getTerm()));
     }
 

@@ -30,6 +30,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
+
     private record Running(RaftNode node, GroupMaintenance maintenance, MemberChanges memberChanges) {}
 
     private final GroupContext context;
@@ -134,7 +135,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     }
 
     private void appendEntry(Task task) {
-        requireNonNull(running).node().getLibraryNode().apply(task);
+        DirectAppend.appendEntry(requireNonNull(running).node().getLibraryNode(), task);
     }
 
     @Override

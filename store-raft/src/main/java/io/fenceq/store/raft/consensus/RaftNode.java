@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The Raft library's node for one group, and the gate that its requests pass in both directions. */
 final class RaftNode {
+    private static final long FOLLOWER_APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
     private final GroupContext context;
@@ -31,6 +32,7 @@ final class RaftNode {
     private final ElectionPolicy electionPolicy;
     private final EventLoopExecutor executor;
     private final NodeImpl node;
+    private long lastCommitNanos = System.nanoTime();
 
     RaftNode(GroupContext context, GroupStorage storage, Recovery recovery, PeerNetwork network) {
         this.context = context;
@@ -103,7 +105,7 @@ final class RaftNode {
             if (append.getTerm() >= storage.getTerm()) {
                 electionPolicy.setExpectedLeader(senderName);
             }
-            Message response = node.handleAppendEntriesRequest(append, done);
+            Message response = node.handleAppendEntriesRequest(paceCommitIndex(append), done);
             if (response != null) {
                 responder.accept(response);
             }
@@ -120,6 +122,16 @@ final class RaftNode {
         } else {
             done.sendResponse(Envelope.createError("Node " + context.getNodeName() + " abstains"));
         }
+    }
+
+    /** Hides most advances of the commit index, so that a follower's apply thread wakes once for several entries. */
+    private AppendEntriesRequest paceCommitIndex(AppendEntriesRequest request) {
+        long nowNanos = System.nanoTime();
+        if (request.getEntriesCount() > 0 && nowNanos - lastCommitNanos < FOLLOWER_APPLY_INTERVAL_NANOS) {
+            return request.toBuilder().setCommittedIndex(0).build();
+        }
+        lastCommitNanos = nowNanos;
+        return request;
     }
 
     /** Blocks, so call it outside the event loop, which must still be running. */

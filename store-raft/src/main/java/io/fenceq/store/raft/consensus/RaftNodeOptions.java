@@ -42,7 +42,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
         setServiceFactory(this);
         setInitialConf(NodeNames.toConfiguration(context.identity().getInitialMembers()));
         setSnapshotUri("unused"); // Any value turns snapshots on.
-        setSnapshotIntervalSecs(0); // LogTruncation triggers them by size.
+        setSnapshotIntervalSecs(0); // GroupMaintenance triggers them by size.
         setCatchupMargin(MAX_LAG_OF_NEW_MEMBER_ENTRIES);
         setSharedTimerPool(true);
         setSharedElectionTimer(true);

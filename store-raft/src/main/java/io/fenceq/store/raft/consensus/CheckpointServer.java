@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Takes checkpoints for replicas that are too far behind for the log, and serves their files. Runs on workers. */
 final class CheckpointServer {
@@ -25,7 +26,9 @@ final class CheckpointServer {
     private static final class Checkpoint {
         final long id = new SecureRandom().nextLong();
         final Path directory;
-        List<Path> files = List.of();
+        /** Empty while the checkpoint is being taken. */
+        volatile List<Path> files = List.of();
+
         volatile long lastUseNanos = System.nanoTime();
 
         Checkpoint(Path directory) {
@@ -33,17 +36,19 @@ final class CheckpointServer {
         }
 
         boolean isIdle() {
-            return System.nanoTime() - lastUseNanos > IDLE_TIMEOUT_NANOS;
+            return !files.isEmpty() && System.nanoTime() - lastUseNanos > IDLE_TIMEOUT_NANOS;
         }
     }
 
     private final Path directory;
     private final ReplicatedStateMachine<?> stateMachine;
+    private final Consumer<Throwable> onFatalError;
     private final Map<String, Checkpoint> checkpointsByPeer = new ConcurrentHashMap<>();
 
     CheckpointServer(GroupContext context, ReplicatedStateMachine<?> stateMachine) throws IOException {
         this.directory = context.getDirectory().resolve("outgoing-checkpoints");
         this.stateMachine = stateMachine;
+        this.onFatalError = context.onFatalError();
         Disk.deleteDirectory(directory);
     }
 
@@ -63,9 +68,12 @@ final class CheckpointServer {
                 new Checkpoint(Files.createDirectories(directory).resolve(peerName));
         checkpointsByPeer.put(peerName, checkpoint);
         Disk.deleteDirectory(checkpoint.directory);
-        stateMachine.saveCheckpoint(checkpoint.directory);
-        checkpoint.files = Disk.listFiles(checkpoint.directory);
+        IoAction save = () -> stateMachine.saveCheckpoint(checkpoint.directory);
+        if (!save.runOrReport("Taking a checkpoint in " + checkpoint.directory, onFatalError)) {
+            throw new IOException("The checkpoint failed");
+        }
         checkpoint.lastUseNanos = System.nanoTime();
+        checkpoint.files = Disk.listFiles(checkpoint.directory);
         OpenCheckpointResponse.Builder response =
                 OpenCheckpointResponse.newBuilder().setCheckpointId(checkpoint.id);
         for (Path file : checkpoint.files) {

@@ -40,14 +40,6 @@ final class ProposalBatcher<R> {
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
     private boolean isAppendQueued;
     private boolean isTimerRunning;
-    private final Runnable queuedAppend = () -> {
-        isAppendQueued = false;
-        appendEntries();
-    };
-    private final Runnable timedAppend = () -> {
-        isTimerRunning = false;
-        appendEntries();
-    };
     private long waitingBytes;
     private int entriesInFlight;
     private long nextEntryNanos = System.nanoTime();
@@ -69,7 +61,10 @@ final class ProposalBatcher<R> {
         if (!isAppendQueued && isEntryDue()) {
             // Queued, so that the commands that the loop is still reading join the same entry.
             isAppendQueued = true;
-            context.runLater(queuedAppend);
+            context.runLater(() -> {
+                isAppendQueued = false;
+                appendEntries();
+            });
         } else {
             startIntervalTimer();
         }
@@ -98,6 +93,10 @@ final class ProposalBatcher<R> {
     private void startIntervalTimer() {
         if (canAppend() && !isAppendQueued && !isTimerRunning) {
             isTimerRunning = true;
+            Runnable timedAppend = () -> {
+                isTimerRunning = false;
+                appendEntries();
+            };
             context.eventLoop().schedule(timedAppend, nextEntryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }

@@ -30,7 +30,6 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
-
     private record Running(RaftNode node, GroupMaintenance maintenance, MemberChanges memberChanges) {}
 
     private final GroupContext context;

@@ -19,6 +19,8 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
     /** Makes a checkpoint several chunks long. */
     private static final int CHECKPOINT_PADDING_BYTES = 3 << 20;
 
+    volatile IoAction beforeCheckpoint = () -> {};
+
     private final Path stateFile;
     private final List<Long> values = new ArrayList<>();
     private int finishedValueCount;
@@ -77,6 +79,7 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
 
     @Override
     public synchronized void saveCheckpoint(Path directory) throws IOException {
+        beforeCheckpoint.run();
         saveState(Files.createDirectory(directory).resolve(STATE_FILE));
         Files.write(directory.resolve("padding"), new byte[CHECKPOINT_PADDING_BYTES]);
     }

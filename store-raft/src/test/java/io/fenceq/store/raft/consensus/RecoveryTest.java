@@ -252,6 +252,25 @@ final class RecoveryTest {
     }
 
     @Test
+    void leaderThatCannotTakeACheckpointStopsSoThatAnotherReplicaSendsOne() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.commitUntilLogIsTruncated();
+            String leader = cluster.waitForLeader();
+            String emptied = TestCluster.getOtherNames(leader).get(0);
+            cluster.getReplica(leader).getState().beforeCheckpoint = () -> {
+                throw new IOException("block checksum mismatch");
+            };
+            cluster.crashReplica(emptied);
+            Disk.deleteDirectory(cluster.getDataDirectory(emptied));
+            cluster.startReplica(emptied);
+
+            assertTrue(cluster.getReplica(leader).fatalError.join().getMessage().contains("block checksum mismatch"));
+            cluster.crashReplica(leader);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
     void restoresALostStateFromItsPeers() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.commitUntilLogIsTruncated();

@@ -4,8 +4,8 @@ import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.ConsensusHost;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
-import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.server.GroupReplica;
+import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
 import io.fenceq.store.raft.state.GroupStateMachine;
 import io.fenceq.store.raft.state.StorageResources;
@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -122,7 +124,7 @@ public final class StoreNode implements AutoCloseable {
     }
 
     private record Host(StoreNodeOptions options, ConsensusHost<?> consensus, DataDirectory directory)
-            implements StoreServer.Host {
+            implements StoreHost {
         @Override
         public String getNodeName() {
             return options.nodeName();
@@ -134,13 +136,26 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public ClusterDescription describeCluster() {
+        public StoreLayout getLayout() {
             List<Integer> groupByShard = IntStream.range(0, options.shardCount())
                     .mapToObj(shard -> getGroup(shard, options))
                     .toList();
-            return new ClusterDescription(
-                    new StoreLayout(getClusterId(), options.groupCount(), groupByShard),
-                    List.copyOf(options.addressByNodeName().values()));
+            return new StoreLayout(getClusterId(), options.groupCount(), groupByShard);
+        }
+
+        @Override
+        public List<String> getReplicaAddresses() {
+            return List.copyOf(options.addressByNodeName().values());
+        }
+
+        @Override
+        public List<String> getReplicaNames() {
+            return consensus.getMembers(0);
+        }
+
+        @Override
+        public CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames) {
+            return consensus.changeMembers(addedNames, removedNames);
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -38,13 +39,16 @@ final class StoreCluster implements AutoCloseable {
     StoreCluster(Path directory, UnaryOperator<StoreNodeOptions> customizer) throws IOException {
         this.directory = directory;
         this.customizer = customizer;
-        List<ServerSocket> sockets = new ArrayList<>();
-        for (String name : NODE_NAMES) {
-            ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-            sockets.add(socket);
+        while (Set.copyOf(addressByName.values()).size() < NODE_NAMES.size()) {
+            for (String name : NODE_NAMES) assignAddress(name);
+        }
+    }
+
+    /** Nodes that start from now on know the new node. */
+    void assignAddress(String name) throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             addressByName.put(name, "127.0.0.1:" + socket.getLocalPort());
         }
-        for (ServerSocket socket : sockets) socket.close();
     }
 
     void startAndInitialize() throws IOException, InterruptedException {

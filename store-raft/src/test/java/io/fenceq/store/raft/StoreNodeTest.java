@@ -4,6 +4,7 @@ import static io.fenceq.store.raft.StoreCluster.NODE_NAMES;
 import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,12 +18,14 @@ import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.testing.BlockingStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +80,36 @@ class StoreNodeTest {
                 cluster.startNode(name);
             }
             assertAllRowsPresent(store);
+        }
+    }
+
+    @Test
+    void clientFollowsAReplicaThatWasAddedAfterItConnected() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            BlockingStore store = connectAndAcquire(cluster);
+            cluster.assignAddress("store-3");
+            for (String name : NODE_NAMES) {
+                cluster.stopNode(name);
+                cluster.startNode(name);
+                commitRows(store, 5);
+            }
+            cluster.startNode("store-3");
+            List<String> addresses = cluster.getAddresses();
+            StoreAdmin.changeReplicas(addresses.get(1), Set.of("store-3"), Set.of("store-0"), TIMEOUT);
+            ChecksumReport report = StoreAdmin.compareChecksums(addresses, 0, TIMEOUT);
+            assertEquals(
+                    Set.of("store-1", "store-2", "store-3"),
+                    report.checksumByNode().keySet());
+            assertFalse(report.hasMismatch());
+
+            StoreAdmin.changeReplicas(addresses.get(3), Set.of(), Set.of("store-1", "store-2"), TIMEOUT);
+            for (String name : NODE_NAMES) cluster.stopNode(name);
+            commitRows(store, 5);
+            assertAllRowsPresent(store);
+            assertEquals(
+                    List.of("store-3"),
+                    StoreAdmin.getStatus(addresses.get(3), TIMEOUT).replicaNames());
         }
     }
 

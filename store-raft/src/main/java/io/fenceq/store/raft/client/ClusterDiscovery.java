@@ -48,7 +48,11 @@ final class ClusterDiscovery {
 
     private void askSeed(String address) {
         if (result.isDone()) return;
-        SingleCall.sendRequest(eventLoop, address, clientName, Messages.DESCRIBE_CLUSTER, ClusterDescription::decode)
+        SingleCall.sendRequest(
+                        eventLoop,
+                        address,
+                        clientName,
+                        SingleCall.Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))
                 .whenComplete((description, failure) -> {
                     if (result.isDone()) return;
                     if (failure == null) {

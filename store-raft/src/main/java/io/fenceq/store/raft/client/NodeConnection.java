@@ -7,6 +7,7 @@ import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.Handshake;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ final class NodeConnection implements ConnectionListener {
 
     boolean isSpaceLow() {
         return state != null && state.isSpaceLow();
+    }
+
+    /** Returns the nodes that this node is configured with, or none while it is disconnected. */
+    List<String> getReplicaAddresses() {
+        return state == null ? List.of() : state.replicaAddresses();
     }
 
     String describeCondition() {

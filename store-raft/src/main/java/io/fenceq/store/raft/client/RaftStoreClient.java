@@ -14,7 +14,6 @@ import io.fenceq.store.raft.codec.ReadCodec;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Messages;
-import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Frames;
@@ -23,7 +22,6 @@ import io.fenceq.transport.Purpose;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,15 +29,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The built-in store's client. Its methods, connections and callbacks all run on one event loop.
  *
- * <p>It stays connected to every replica, and each replica pushes the terms in which it leads. A group's requests go to
- * the claimant with the highest term, and are sent again, in order, whenever that changes.
+ * <p>Whenever a group's leader changes, the group's pending requests are sent again, in order.
  */
 public final class RaftStoreClient implements Store {
     /** A request without a result by then ends as Unknown or Unavailable. */
@@ -50,9 +46,6 @@ public final class RaftStoreClient implements Store {
 
     private static final long MAX_PENDING_BYTES = 3L * MAX_REQUEST_BYTES;
 
-    /** A group without a leader for longer than a normal election is logged. */
-    private static final long OUTAGE_LOG_DELAY_MILLIS = 2_000;
-
     private static final int EXPECTED_OPERATION_BYTES = 96;
     private static final PendingRequest.Kind<WriteResult> WRITE =
             new PendingRequest.Kind<>(Messages.WRITE, WriteCodec::decodeResults, WriteResult.UNKNOWN);
@@ -60,12 +53,9 @@ public final class RaftStoreClient implements Store {
             new PendingRequest.Kind<>(Messages.READ, ReadCodec::decodeResults, ReadResult.UNAVAILABLE);
     private static final Logger LOG = LoggerFactory.getLogger(RaftStoreClient.class);
 
-    private record Leader(NodeConnection node, long term) {}
-
     private final EventLoop eventLoop;
     private final StoreLayout layout;
-    private final List<NodeConnection> nodes;
-    private final @Nullable Leader[] leaderByGroup;
+    private final LeaderRouter router;
     private final MembershipClient membership = new MembershipClient(this::sendToMembershipLeader);
     private final Future<?> ticker;
 
@@ -74,7 +64,6 @@ public final class RaftStoreClient implements Store {
 
     private long pendingBytes;
     private long lastRequestId;
-    private long outageMillis;
     private boolean isClosed;
 
     /**
@@ -93,12 +82,12 @@ public final class RaftStoreClient implements Store {
     private RaftStoreClient(EventLoop eventLoop, ClusterDescription cluster, String clientName) {
         this.eventLoop = eventLoop;
         layout = cluster.layout();
-        leaderByGroup = new Leader[layout.groupCount()];
         Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, layout.clusterId(), clientName);
         NodeConnection.Listener listener = new NodeListener();
-        nodes = cluster.replicaAddresses().stream()
-                .map(address -> new NodeConnection(eventLoop, address, handshake, listener))
-                .toList();
+        router = new LeaderRouter(
+                layout.groupCount(),
+                cluster.replicaAddresses(),
+                address -> new NodeConnection(eventLoop, address, handshake, listener));
         ticker = eventLoop.scheduleWithFixedDelay(this::tick, 0, NodeConnection.TICK_MILLIS, MILLISECONDS);
     }
 
@@ -126,14 +115,9 @@ public final class RaftStoreClient implements Store {
         submitRequest(new PendingRequest<>(READ, group, operations.size(), frame, callback));
     }
 
-    /** One full follower does not stop a group, but a full leader or majority soon will. */
     @Override
     public boolean isSpaceLow(int group) {
-        Leader leader = leaderByGroup[group];
-        if (leader != null && leader.node().isSpaceLow()) return true;
-        int lowSpaceCount = 0;
-        for (NodeConnection node : nodes) lowSpaceCount += node.isSpaceLow() ? 1 : 0;
-        return 2 * lowSpaceCount > nodes.size();
+        return router.isSpaceLow(group);
     }
 
     @Override
@@ -151,7 +135,7 @@ public final class RaftStoreClient implements Store {
     public void close() {
         isClosed = true;
         ticker.cancel(false);
-        nodes.forEach(NodeConnection::close);
+        router.close();
         pendingById.values().forEach(request -> request.frame.release());
         pendingById.clear();
     }
@@ -178,9 +162,9 @@ public final class RaftStoreClient implements Store {
     }
 
     private void transmitRequest(PendingRequest<?> request) {
-        Leader leader = leaderByGroup[request.group];
-        request.destination = leader == null ? null : leader.node();
-        if (leader != null) leader.node().send(request.frame.retainedDuplicate());
+        NodeConnection leader = router.getLeader(request.group);
+        request.destination = leader;
+        if (leader != null) leader.send(request.frame.retainedDuplicate());
     }
 
     private void removeRequest(long requestId) {
@@ -200,16 +184,16 @@ public final class RaftStoreClient implements Store {
     }
 
     private void sendToMembershipLeader(ByteBuf frame) {
-        Leader leader = leaderByGroup[Messages.MEMBERSHIP_GROUP];
+        NodeConnection leader = router.getLeader(Messages.MEMBERSHIP_GROUP);
         if (leader == null) {
             frame.release();
         } else {
-            leader.node().send(frame);
+            leader.send(frame);
         }
     }
 
     private void tick() {
-        nodes.forEach(NodeConnection::tick);
+        router.tick();
         long oldestStartNanos = System.nanoTime() - MILLISECONDS.toNanos(REQUEST_TIMEOUT_MILLIS);
         List<Map.Entry<Long, PendingRequest<?>>> expired = new ArrayList<>();
         pendingById.forEach((requestId, request) -> {
@@ -223,44 +207,19 @@ public final class RaftStoreClient implements Store {
             removeRequest(entry.getKey());
             timeOutRequest(entry.getValue());
         }
-        logOutage();
     }
 
-    private void logOutage() {
-        if (!Arrays.asList(leaderByGroup).contains(null)) {
-            if (outageMillis >= OUTAGE_LOG_DELAY_MILLIS) LOG.info("The store is available again");
-            outageMillis = 0;
-            return;
+    private void handleLeaderChange(int group) {
+        if (group == Messages.MEMBERSHIP_GROUP) membership.handleLeaderChange();
+        for (PendingRequest<?> request : pendingById.values()) {
+            if (request.group == group) transmitRequest(request);
         }
-        outageMillis += NodeConnection.TICK_MILLIS;
-        if (outageMillis == OUTAGE_LOG_DELAY_MILLIS) {
-            LOG.warn(
-                    "Waiting for a store leader: {}",
-                    nodes.stream().map(NodeConnection::describeCondition).toList());
-        }
-    }
-
-    private @Nullable Leader findLeader(int group) {
-        Leader leader = null;
-        for (NodeConnection node : nodes) {
-            long term = node.getLeaderTerm(group);
-            if (term > (leader == null ? NodeState.NOT_LEADER : leader.term())) leader = new Leader(node, term);
-        }
-        return leader;
     }
 
     private final class NodeListener implements NodeConnection.Listener {
         @Override
         public void onStateChange() {
-            for (int group = 0; group < leaderByGroup.length; group++) {
-                Leader leader = findLeader(group);
-                if (Objects.equals(leader, leaderByGroup[group])) continue;
-                leaderByGroup[group] = leader;
-                if (group == Messages.MEMBERSHIP_GROUP) membership.handleLeaderChange();
-                for (PendingRequest<?> request : pendingById.values()) {
-                    if (request.group == group) transmitRequest(request);
-                }
-            }
+            router.updateLeaders(RaftStoreClient.this::handleLeaderChange);
         }
 
         @Override
@@ -289,8 +248,7 @@ public final class RaftStoreClient implements Store {
 
         /** The view of a deposed leader is not current. */
         private void handleMembershipMessage(NodeConnection node, byte type, long requestId, ByteBuf body) {
-            Leader leader = leaderByGroup[Messages.MEMBERSHIP_GROUP];
-            if (leader == null || !leader.node().equals(node)) return;
+            if (!node.equals(router.getLeader(Messages.MEMBERSHIP_GROUP))) return;
             if (type == Messages.VIEW_UPDATE) {
                 membership.handleViewUpdate(ViewUpdate.decode(body));
             } else if (type == Messages.RESULT) {

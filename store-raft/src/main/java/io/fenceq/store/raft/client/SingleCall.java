@@ -11,14 +11,24 @@ import io.fenceq.transport.Purpose;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One request without a body, on a connection of its own, to a node of any cluster. */
+/** One request, on a connection of its own, to a node of any cluster. */
 final class SingleCall<T> implements ConnectionListener {
     private static final long REQUEST_ID = 1;
-    private static final long TIMEOUT_MILLIS = 5_000;
+
+    /** Suits every request that a node answers from memory. */
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+
+    record Request<T>(byte type, Consumer<ByteBuf> bodyEncoder, Function<ByteBuf, T> resultDecoder, Duration timeout) {
+        static <T> Request<T> withoutBody(byte type, Function<ByteBuf, T> resultDecoder) {
+            return new Request<>(type, body -> {}, resultDecoder, DEFAULT_TIMEOUT);
+        }
+    }
 
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final String address;
@@ -32,13 +42,16 @@ final class SingleCall<T> implements ConnectionListener {
     /** The result completes on {@code eventLoop}; a failure is an {@link IOException} with a one-line message. */
     @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
     static <T> CompletableFuture<T> sendRequest(
-            EventLoop eventLoop, String address, String clientName, byte type, Function<ByteBuf, T> decoder) {
-        SingleCall<T> call = new SingleCall<>(address, decoder);
+            EventLoop eventLoop, String address, String clientName, Request<T> request) {
+        SingleCall<T> call = new SingleCall<>(address, request.resultDecoder());
         Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, Handshake.UNKNOWN_CLUSTER_ID, clientName);
         Connection connection = Connection.connect(eventLoop, address, handshake, call);
-        connection.send(Messages.startFrame(type, REQUEST_ID));
+        ByteBuf frame = Messages.startFrame(request.type(), REQUEST_ID);
+        request.bodyEncoder().accept(frame);
+        connection.send(frame);
+        long timeoutMillis = request.timeout().toMillis();
         Future<?> timeout = eventLoop.schedule(
-                () -> call.fail("no reply within " + TIMEOUT_MILLIS + " ms"), TIMEOUT_MILLIS, MILLISECONDS);
+                () -> call.fail("no reply within " + timeoutMillis + " ms"), timeoutMillis, MILLISECONDS);
         call.result.whenComplete((value, failure) -> {
             timeout.cancel(false);
             connection.close();

@@ -1,20 +1,28 @@
 package io.fenceq.store.raft.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableMap;
+import io.fenceq.store.raft.client.SingleCall.Request;
+import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
-import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -24,8 +32,8 @@ import java.util.function.Function;
 public final class StoreAdmin {
     private static final long RETRY_DELAY_MILLIS = 50;
 
-    /** The nodes are asked again if none has reported leadership by then. */
-    private static final long STATUS_WAIT_MILLIS = 500;
+    /** A paused node delays the search for a leader by this much. */
+    private static final Duration LEADER_STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     private static final String CLIENT_NAME = "admin";
 
@@ -33,39 +41,82 @@ public final class StoreAdmin {
 
     /** Creates the cluster once all of its nodes are running and empty. Does nothing if the node has a cluster. */
     public static void initializeCluster(String address, Duration timeout) throws IOException, InterruptedException {
-        retryUntilTimeout(timeout, loop -> sendRequest(loop, address, Messages.INITIALIZE_CLUSTER, body -> true));
+        callNode(address, Request.withoutBody(Messages.INITIALIZE_CLUSTER, body -> true), timeout);
     }
 
     public static NodeStatus getStatus(String address, Duration timeout) throws IOException, InterruptedException {
-        return retryUntilTimeout(timeout, loop -> sendRequest(loop, address, Messages.GET_STATUS, NodeStatus::decode));
+        return callNode(address, Request.withoutBody(Messages.GET_STATUS, NodeStatus::decode), timeout);
+    }
+
+    /**
+     * Adds and removes replicas in every group, through the current replica at {@code address}. An added node must be
+     * running, and it and the current replicas must have each other's addresses in their options.
+     */
+    public static void changeReplicas(
+            String address, Set<String> addedNames, Set<String> removedNames, Duration timeout)
+            throws IOException, InterruptedException {
+        Consumer<ByteBuf> encoder = body -> Lists.writeStrings(Lists.writeStrings(body, addedNames), removedNames);
+        callNode(address, new Request<>(Messages.CHANGE_REPLICAS, encoder, body -> true, timeout), timeout);
     }
 
     /** Returns the name of the first node among {@code addresses} to report that it leads {@code group}. */
     public static String findLeaderName(List<String> addresses, int group, Duration timeout)
             throws IOException, InterruptedException {
-        return retryUntilTimeout(timeout, loop -> requestLeaderName(loop, addresses, group));
+        Request<NodeStatus> request =
+                new Request<>(Messages.GET_STATUS, body -> {}, NodeStatus::decode, LEADER_STATUS_TIMEOUT);
+        return retryUntilTimeout(
+                timeout,
+                loop -> getFirstResult(
+                        addresses,
+                        address -> SingleCall.sendRequest(loop, address, CLIENT_NAME, request)
+                                .thenCompose(status -> requireLeader(status, group))));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A node that fails to answer is not the leader.
-    private static CompletableFuture<String> requestLeaderName(EventLoop loop, List<String> addresses, int group) {
-        CompletableFuture<String> leaderName = new CompletableFuture<>();
+    /** Makes the leader of {@code group}, among {@code addresses}, compare the replicas' whole state at one log index. */
+    public static ChecksumReport compareChecksums(List<String> addresses, int group, Duration timeout)
+            throws IOException, InterruptedException {
+        Request<ChecksumReport> request = new Request<>(
+                Messages.COMPARE_CHECKSUMS, body -> body.writeInt(group), StoreAdmin::decodeChecksums, timeout);
+        return retryUntilTimeout(
+                timeout,
+                loop -> getFirstResult(
+                        addresses, address -> SingleCall.sendRequest(loop, address, CLIENT_NAME, request)));
+    }
+
+    private static CompletableFuture<String> requireLeader(NodeStatus status, int group) {
+        return group < status.groups().size() && status.groups().get(group).isLeader()
+                ? CompletableFuture.completedFuture(status.nodeName())
+                : CompletableFuture.failedFuture(
+                        new IOException("store node " + status.nodeName() + " does not lead group " + group));
+    }
+
+    private static ChecksumReport decodeChecksums(ByteBuf body) {
+        return new ChecksumReport(
+                body.readLong(),
+                ImmutableMap.copyOf(Lists.readList(body, () -> Map.entry(Frames.readString(body), body.readLong()))));
+    }
+
+    /** Fails only when every call has failed. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+    private static <T> CompletableFuture<T> getFirstResult(
+            List<String> addresses, Function<String, CompletableFuture<T>> call) {
+        CompletableFuture<T> firstResult = new CompletableFuture<>();
+        AtomicInteger failureCount = new AtomicInteger();
         for (String address : addresses) {
-            sendRequest(loop, address, Messages.GET_STATUS, NodeStatus::decode).thenAccept(status -> {
-                GroupStatus groupStatus = status.groups().get(group);
-                if (groupStatus.isLeader()) leaderName.complete(status.nodeName());
+            call.apply(address).whenComplete((result, failure) -> {
+                if (failure == null) {
+                    firstResult.complete(result);
+                } else if (failureCount.incrementAndGet() == addresses.size()) {
+                    firstResult.completeExceptionally(failure);
+                }
             });
         }
-        loop.schedule(
-                () -> leaderName.completeExceptionally(
-                        new IOException("no store node of " + addresses + " leads group " + group)),
-                STATUS_WAIT_MILLIS,
-                MILLISECONDS);
-        return leaderName;
+        return firstResult;
     }
 
-    private static <T> CompletableFuture<T> sendRequest(
-            EventLoop loop, String address, byte type, Function<ByteBuf, T> decoder) {
-        return SingleCall.sendRequest(loop, address, CLIENT_NAME, type, decoder);
+    private static <T> T callNode(String address, Request<T> request, Duration timeout)
+            throws IOException, InterruptedException {
+        return retryUntilTimeout(timeout, loop -> SingleCall.sendRequest(loop, address, CLIENT_NAME, request));
     }
 
     private static <T> T retryUntilTimeout(Duration timeout, Function<EventLoop, CompletableFuture<T>> attempt)
@@ -78,8 +129,7 @@ public final class StoreAdmin {
                 try {
                     return attempt.apply(loop).get(deadlineNanos - System.nanoTime(), NANOSECONDS);
                 } catch (ExecutionException e) {
-                    lastFailure =
-                            e.getCause() == null ? e.toString() : e.getCause().getMessage();
+                    lastFailure = Throwables.getRootCause(e).getMessage();
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 } catch (TimeoutException e) {
                     break;

@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
 import io.fenceq.store.StoreLayout;
-import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -14,7 +13,7 @@ public record ClusterDescription(StoreLayout layout, List<String> replicaAddress
     public ByteBuf encode(ByteBuf output) {
         output.writeLong(layout.clusterId()).writeInt(layout.groupCount());
         Lists.writeList(output, layout.groupByShard(), output::writeShort);
-        return Lists.writeList(output, replicaAddresses, address -> Frames.writeString(output, address));
+        return Lists.writeStrings(output, replicaAddresses);
     }
 
     public static ClusterDescription decode(ByteBuf input) {
@@ -23,6 +22,6 @@ public record ClusterDescription(StoreLayout layout, List<String> replicaAddress
                         input.readLong(),
                         input.readInt(),
                         List.copyOf(Lists.readList(input, input::readUnsignedShort))),
-                Lists.readList(input, () -> Frames.readString(input)));
+                Lists.readStrings(input));
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
+import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,17 +9,25 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A list is an element count (4 bytes) and the elements. */
-final class Lists {
+public final class Lists {
     private Lists() {}
 
-    static <T> ByteBuf writeList(ByteBuf output, Collection<T> elements, Consumer<T> elementWriter) {
+    public static <T> ByteBuf writeList(ByteBuf output, Collection<T> elements, Consumer<T> elementWriter) {
         output.writeInt(elements.size());
         elements.forEach(elementWriter);
         return output;
     }
 
+    public static ByteBuf writeStrings(ByteBuf output, Collection<String> strings) {
+        return writeList(output, strings, text -> Frames.writeString(output, text));
+    }
+
+    public static List<String> readStrings(ByteBuf input) {
+        return readList(input, () -> Frames.readString(input));
+    }
+
     /** The list grows as elements are read, so a false count causes no large allocation. */
-    static <T> List<T> readList(ByteBuf input, Supplier<T> elementReader) {
+    public static <T> List<T> readList(ByteBuf input, Supplier<T> elementReader) {
         List<T> elements = new ArrayList<>();
         for (int remaining = input.readInt(); remaining > 0; remaining--) elements.add(elementReader.get());
         return elements;

@@ -29,6 +29,12 @@ public final class Messages {
     /** Request to create the cluster. The empty reply means that it exists. */
     public static final byte INITIALIZE_CLUSTER = 7;
 
+    /** Request: the names of the replicas to add, and of those to remove (two lists of strings). The reply is empty. */
+    public static final byte CHANGE_REPLICAS = 8;
+
+    /** Request to a leader: a group index (4 bytes). The reply is a log index and each replica's checksum there. */
+    public static final byte COMPARE_CHECKSUMS = 9;
+
     /** Reply with the result. */
     public static final byte RESULT = 64;
 

@@ -7,15 +7,17 @@ import java.util.List;
  * What a client needs to route requests.
  *
  * @param leaderTermByGroup for each group, the term in which the node leads it, or {@link #NOT_LEADER}
+ * @param replicaAddresses host:port of every node that this node is configured with
  */
-public record NodeState(List<Long> leaderTermByGroup, boolean isSpaceLow) {
+public record NodeState(List<Long> leaderTermByGroup, boolean isSpaceLow, List<String> replicaAddresses) {
     public static final long NOT_LEADER = 0;
 
     public ByteBuf encode(ByteBuf output) {
-        return Lists.writeList(output, leaderTermByGroup, output::writeLong).writeBoolean(isSpaceLow);
+        Lists.writeList(output, leaderTermByGroup, output::writeLong).writeBoolean(isSpaceLow);
+        return Lists.writeStrings(output, replicaAddresses);
     }
 
     public static NodeState decode(ByteBuf input) {
-        return new NodeState(Lists.readList(input, input::readLong), input.readBoolean());
+        return new NodeState(Lists.readList(input, input::readLong), input.readBoolean(), Lists.readStrings(input));
     }
 }

@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
  * One store node's status, for tools.
  *
  * @param clusterId 0 until the node has joined an initialized cluster
+ * @param replicaNames the replicas of group 0, as far as this node's log has them
  */
-public record NodeStatus(String nodeName, long clusterId, boolean isSpaceLow, List<GroupStatus> groups) {
+public record NodeStatus(
+        String nodeName, long clusterId, boolean isSpaceLow, List<String> replicaNames, List<GroupStatus> groups) {
     /** {@code canServeReads} is false while the replica recovers from an empty or old disk. */
     public record GroupStatus(
             boolean isLeader, long term, @Nullable String leaderName, long appliedIndex, boolean canServeReads) {}
 
     public ByteBuf encode(ByteBuf output) {
         Frames.writeString(output, nodeName).writeLong(clusterId).writeBoolean(isSpaceLow);
+        Lists.writeStrings(output, replicaNames);
         return Lists.writeList(output, groups, group -> {
             output.writeBoolean(group.isLeader()).writeLong(group.term());
             Frames.writeString(output, Strings.nullToEmpty(group.leaderName()));
@@ -30,6 +33,7 @@ public record NodeStatus(String nodeName, long clusterId, boolean isSpaceLow, Li
                 Frames.readString(input),
                 input.readLong(),
                 input.readBoolean(),
+                Lists.readStrings(input),
                 Lists.readList(
                         input,
                         () -> new GroupStatus(

@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
 import io.fenceq.store.Member;
-import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -14,7 +13,7 @@ public record ViewUpdate(long version, long baseDigest, List<String> removedName
 
     public ByteBuf encode(ByteBuf output) {
         output.writeLong(version).writeLong(baseDigest);
-        Lists.writeList(output, removedNames, name -> Frames.writeString(output, name));
+        Lists.writeStrings(output, removedNames);
         return Lists.writeList(output, updatedMembers, member -> Members.writeMember(output, member));
     }
 
@@ -22,7 +21,7 @@ public record ViewUpdate(long version, long baseDigest, List<String> removedName
         return new ViewUpdate(
                 input.readLong(),
                 input.readLong(),
-                Lists.readList(input, () -> Frames.readString(input)),
+                Lists.readStrings(input),
                 Lists.readList(input, () -> Members.readMember(input)));
     }
 }

@@ -6,6 +6,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -26,6 +27,15 @@ public record GroupReplica(
          */
         @Nullable
         ReadResult read(ReadOperation operation);
+    }
+
+    /** Consumes a group index from {@code request}. */
+    static GroupReplica readGroup(ByteBuf request, List<GroupReplica> groups) {
+        int group = request.readInt();
+        if (group < 0 || group >= groups.size()) {
+            throw new IllegalArgumentException("group must be 0 to " + (groups.size() - 1) + ": " + group);
+        }
+        return groups.get(group);
     }
 
     /** Returns the term in which this replica leads the group, or {@link NodeState#NOT_LEADER}. */

@@ -3,11 +3,9 @@ package io.fenceq.store.raft.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;
-import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
@@ -29,25 +27,11 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private static final long SPACE_CHECK_INTERVAL_MILLIS = 1_000;
     private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
 
-    /** The rest of the node. */
-    public interface Host {
-        String getNodeName();
-
-        /** Returns {@link Handshake#UNKNOWN_CLUSTER_ID} until the node has joined an initialized cluster. */
-        long getClusterId();
-
-        ClusterDescription describeCluster();
-
-        /** Starts to create the cluster, unless it exists. */
-        void initializeCluster();
-
-        boolean isSpaceLow();
-    }
-
     private final EventLoop eventLoop;
-    private final Host host;
+    private final StoreHost host;
     private final List<GroupReplica> groups;
     private final WriteHandler writeHandler;
+    private final AdminHandler adminHandler;
     private final ReadHandler readHandler = new ReadHandler();
     private final MembershipService membership = new MembershipService();
     private final Set<Connection> connections = new HashSet<>();
@@ -56,11 +40,12 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private boolean isSpaceLow;
     private boolean isPublishScheduled;
 
-    public StoreServer(EventLoop eventLoop, Host host, List<GroupReplica> groups, WriteTimeouts writeTimeouts) {
+    public StoreServer(EventLoop eventLoop, StoreHost host, List<GroupReplica> groups, WriteTimeouts writeTimeouts) {
         this.eventLoop = eventLoop;
         this.host = host;
         this.groups = groups;
         writeHandler = new WriteHandler(eventLoop, writeTimeouts);
+        adminHandler = new AdminHandler(host, groups);
         state = readState();
         groups.forEach(group -> group.log().addLeadershipListener(this::scheduleRefresh));
         timers = List.of(
@@ -89,7 +74,8 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     }
 
     private NodeState readState() {
-        return new NodeState(groups.stream().map(GroupReplica::getLeaderTerm).toList(), isSpaceLow);
+        return new NodeState(
+                groups.stream().map(GroupReplica::getLeaderTerm).toList(), isSpaceLow, host.getReplicaAddresses());
     }
 
     /** Clients learn of an election from this push, so they never poll and need no reply from the old leader. */
@@ -187,53 +173,22 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                     schedulePublish();
                 }
                 case Messages.PING -> sendState(connection);
-                case Messages.GET_STATUS ->
-                    connection.send(getStatus().encode(Messages.startFrame(Messages.RESULT, requestId)));
-                case Messages.DESCRIBE_CLUSTER ->
-                    connection.send(
-                            isInitialized()
-                                    ? host.describeCluster().encode(Messages.startFrame(Messages.RESULT, requestId))
-                                    : Messages.encodeRetry(requestId, "the store is not initialized"));
-                case Messages.INITIALIZE_CLUSTER -> {
-                    if (!isInitialized()) host.initializeCluster();
-                    connection.send(
-                            isInitialized()
-                                    ? Messages.startFrame(Messages.RESULT, requestId)
-                                    : Messages.encodeRetry(
-                                            requestId, "initialization needs every store node running and empty"));
-                }
-                default -> throw new IllegalArgumentException("unknown request type " + type);
+                default -> adminHandler.handleRequest(connection, type, requestId, body);
             }
         }
 
         private GroupReplica readGroup(Connection connection, ByteBuf body) {
             requireClusterId(connection);
-            int group = body.readInt();
-            if (group < 0 || group >= groups.size()) {
-                throw new IllegalArgumentException("group must be 0 to " + (groups.size() - 1) + ": " + group);
-            }
-            return groups.get(group);
+            return GroupReplica.readGroup(body, groups);
         }
 
         /** The handshake admits peers without a cluster ID, and any peer while this node has none. */
         private void requireClusterId(Connection connection) {
             long peerClusterId = connection.getPeer().clusterId();
-            if (!isInitialized() || peerClusterId != host.getClusterId()) {
+            if (!host.isInitialized() || peerClusterId != host.getClusterId()) {
                 throw new IllegalArgumentException(
                         "the request is for clusterId " + peerClusterId + ", not " + host.getClusterId());
             }
-        }
-
-        private boolean isInitialized() {
-            return host.getClusterId() != Handshake.UNKNOWN_CLUSTER_ID;
-        }
-
-        private NodeStatus getStatus() {
-            return new NodeStatus(
-                    host.getNodeName(),
-                    host.getClusterId(),
-                    isSpaceLow,
-                    groups.stream().map(GroupReplica::getStatus).toList());
         }
     }
 }

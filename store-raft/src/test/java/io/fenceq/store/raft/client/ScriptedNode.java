@@ -9,8 +9,8 @@ import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
-import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.server.GroupReplica;
+import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
 import io.fenceq.store.raft.server.WriteTimeouts;
 import io.fenceq.store.testing.InMemoryState;
@@ -22,11 +22,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real store server with one group, whose leadership the test controls. Nodes share their state instead of a log. */
-final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteResult>>, AutoCloseable {
+final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>, AutoCloseable {
     static final int SHARD_COUNT = 1024;
 
     final AtomicInteger clientConnectionCount = new AtomicInteger();
@@ -153,9 +154,23 @@ final class ScriptedNode implements StoreServer.Host, ReplicatedLog<List<WriteRe
     }
 
     @Override
-    public ClusterDescription describeCluster() {
-        return new ClusterDescription(
-                new StoreLayout(clusterId, 1, Collections.nCopies(SHARD_COUNT, 0)), clusterAddresses);
+    public StoreLayout getLayout() {
+        return new StoreLayout(clusterId, 1, Collections.nCopies(SHARD_COUNT, 0));
+    }
+
+    @Override
+    public List<String> getReplicaAddresses() {
+        return List.copyOf(clusterAddresses);
+    }
+
+    @Override
+    public List<String> getReplicaNames() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

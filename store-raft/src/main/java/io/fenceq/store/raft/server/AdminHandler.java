@@ -1,0 +1,88 @@
+package io.fenceq.store.raft.server;
+
+import com.google.common.base.Throwables;
+import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.Lists;
+import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.transport.Connection;
+import io.fenceq.transport.Frames;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** Serves the requests of tools, and of clients that do not know the cluster ID yet. */
+record AdminHandler(StoreHost host, List<GroupReplica> groups) {
+    /** @throws IllegalArgumentException if the request is invalid */
+    void handleRequest(Connection connection, byte type, long requestId, ByteBuf body) {
+        switch (type) {
+            case Messages.GET_STATUS -> connection.send(getStatus().encode(startResult(requestId)));
+            case Messages.DESCRIBE_CLUSTER ->
+                connection.send(
+                        host.isInitialized()
+                                ? new ClusterDescription(host.getLayout(), host.getReplicaAddresses())
+                                        .encode(startResult(requestId))
+                                : Messages.encodeRetry(requestId, "the store is not initialized"));
+            case Messages.INITIALIZE_CLUSTER -> {
+                if (!host.isInitialized()) host.initializeCluster();
+                connection.send(
+                        host.isInitialized()
+                                ? startResult(requestId)
+                                : Messages.encodeRetry(
+                                        requestId, "initialization needs every store node running and empty"));
+            }
+            case Messages.CHANGE_REPLICAS ->
+                replyWhenDone(
+                        connection,
+                        requestId,
+                        host.changeReplicas(Set.copyOf(Lists.readStrings(body)), Set.copyOf(Lists.readStrings(body))),
+                        (result, output) -> {});
+            case Messages.COMPARE_CHECKSUMS ->
+                replyWhenDone(
+                        connection,
+                        requestId,
+                        GroupReplica.readGroup(body, groups).log().compareChecksums(),
+                        AdminHandler::encodeChecksums);
+            default -> throw new IllegalArgumentException("unknown request type " + type);
+        }
+    }
+
+    private NodeStatus getStatus() {
+        return new NodeStatus(
+                host.getNodeName(),
+                host.getClusterId(),
+                host.isSpaceLow(),
+                host.getReplicaNames(),
+                groups.stream().map(GroupReplica::getStatus).toList());
+    }
+
+    private static void encodeChecksums(ChecksumReport report, ByteBuf output) {
+        Lists.writeList(
+                output.writeLong(report.index()),
+                report.checksumByNode().entrySet(),
+                entry -> Frames.writeString(output, entry.getKey()).writeLong(entry.getValue()));
+    }
+
+    private static ByteBuf startResult(long requestId) {
+        return Messages.startFrame(Messages.RESULT, requestId);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+    private static <T> void replyWhenDone(
+            Connection connection, long requestId, CompletableFuture<T> outcome, BiConsumer<T, ByteBuf> encoder) {
+        outcome.whenComplete((result, failure) -> {
+            if (failure == null) {
+                ByteBuf frame = startResult(requestId);
+                encoder.accept(result, frame);
+                connection.send(frame);
+            } else {
+                Throwable cause = Throwables.getRootCause(failure);
+                connection.send(Messages.encodeRetry(
+                        requestId, cause.getMessage() != null ? cause.getMessage() : cause.toString()));
+            }
+        });
+    }
+}

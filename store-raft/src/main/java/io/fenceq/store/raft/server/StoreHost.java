@@ -1,0 +1,33 @@
+package io.fenceq.store.raft.server;
+
+import io.fenceq.store.StoreLayout;
+import io.fenceq.transport.Handshake;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link StoreServer} needs from the rest of its node. No method blocks. */
+public interface StoreHost {
+    String getNodeName();
+
+    /** Returns {@link Handshake#UNKNOWN_CLUSTER_ID} until the node has joined an initialized cluster. */
+    long getClusterId();
+
+    default boolean isInitialized() {
+        return getClusterId() != Handshake.UNKNOWN_CLUSTER_ID;
+    }
+
+    StoreLayout getLayout();
+
+    /** Returns host:port of every configured node, which includes nodes that are about to be added or were removed. */
+    List<String> getReplicaAddresses();
+
+    List<String> getReplicaNames();
+
+    /** Starts to create the cluster, unless it exists. */
+    void initializeCluster();
+
+    CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames);
+
+    boolean isSpaceLow();
+}

@@ -23,9 +23,16 @@ record BufferedView(
     /** Keeps a result within the limits of a store message, whatever the caller's {@code maxRows}. */
     private static final int MAX_SCAN_ROW_COUNT = 1 << 20;
 
+    /** The result is unavailable if the values exceed {@link Store#MAX_REQUEST_BYTES}. */
     ReadResult getValues(List<byte[]> keys) throws RocksDBException {
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (byte[] key : keys) values.add(getValue(key));
+        long valueBytes = 0;
+        for (byte[] key : keys) {
+            byte[] value = getValue(key);
+            valueBytes += value == null ? 0 : value.length;
+            if (valueBytes > Store.MAX_REQUEST_BYTES) return ReadResult.UNAVAILABLE;
+            values.add(value);
+        }
         return new ReadResult.Values(lease.lastSequence(), values);
     }
 
@@ -91,7 +98,7 @@ record BufferedView(
         for (int age = 0; age < buffers.size(); age++) {
             MutationBuffer buffer = buffers.get(age);
             int limit = buffer.getLimit(endPosition);
-            for (int[] run : buffer.getScanIndex().getRuns(firstPrefix, lastPrefix, limit)) {
+            for (int[] run : buffer.getScanIndex().getRuns(firstPrefix, lastPrefix)) {
                 RunCursor cursor = new RunCursor(buffer, age, limit, run, fromKey, toKey);
                 if (cursor.moveToNext()) runs.add(cursor);
             }

@@ -20,9 +20,12 @@ import org.rocksdb.WriteBatch;
 final class ExpirySweeper {
     static final Duration IDLE_DELAY = Duration.ofMillis(100);
 
-    private static final int ROWS_PER_STEP = 1024;
+    private static final int IDLE_ROWS_PER_STEP = 128;
+    private static final int BUSY_ROWS_PER_STEP = 1024;
     private static final int MAX_VISITS_PER_STEP = 24;
-    private static final int BUSY_EXPIRED_COUNT = ROWS_PER_STEP / 8;
+    /** The sweeper stays in a range while at least one row in this many has expired. */
+    private static final int BUSY_EXPIRY_RATIO = 8;
+
     private static final int SKIP_LIMIT = 1 << 20;
     private static final RowFamily[] FAMILIES = RowFamily.values();
 
@@ -56,7 +59,7 @@ final class ExpirySweeper {
         if (storedTimesByShard.isEmpty()) return IDLE_DELAY;
         long startNanos = System.nanoTime();
         int rowCount = 0;
-        for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && rowCount < ROWS_PER_STEP; visitCount++) {
+        for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && rowCount < IDLE_ROWS_PER_STEP; visitCount++) {
             if (!isBusy) moveToNextRange();
             rowCount += sweepRange();
         }
@@ -81,10 +84,11 @@ final class ExpirySweeper {
         byte[] toKey = RowFormat.encodeUpperBound(shard);
         byte[] valueHeader = new byte[RowFormat.MAX_VALUE_HEADER_BYTES];
         List<byte[]> expiredKeys = new ArrayList<>();
+        int maxRowCount = isBusy ? BUSY_ROWS_PER_STEP : IDLE_ROWS_PER_STEP;
         int rowCount = 0;
         try (RangeIterator rows = new RangeIterator(database, FAMILIES[familyIndex], fromKey, toKey, SKIP_LIMIT)) {
             for (; rows.hasRow(); rows.moveToNext(), rowCount++) {
-                if (rowCount == ROWS_PER_STEP) {
+                if (rowCount == maxRowCount) {
                     cursorsByRange.put(range, rows.getStoredKey());
                     break;
                 }
@@ -92,7 +96,7 @@ final class ExpirySweeper {
                 if (RowFormat.isExpired(valueHeader, shardTimeMillis)) expiredKeys.add(rows.getStoredKey());
             }
         }
-        isBusy = expiredKeys.size() >= BUSY_EXPIRED_COUNT;
+        isBusy = expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;
         if (!expiredKeys.isEmpty())
             tasks.runTask(writerThread, () -> deleteRows(expiredKeys, shardTimeMillis))
                     .join();

@@ -99,7 +99,7 @@ final class GroupState implements AutoCloseable {
         writer = new NetEffectWriter(database);
         sweeper = new ExpirySweeper(database, tasks, writerThread);
         sweeper.onMetadataWritten(metadata);
-        compactor = new TombstoneCompactor(database, bufferBytes / 16);
+        compactor = new TombstoneCompactor(database, bufferBytes / 4);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::sweepRows);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
         for (RowFamily family : RowFamily.values()) {

@@ -6,10 +6,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recent mutations of a group, in apply order, with a hash index from each key to its versions. It consists of three
+ * The recent mutations of a group, in apply order, with a hash index from each key to its versions. It consists of a few
  * reused primitive arrays, so the garbage collector has nothing to trace or copy.
  *
  * <p>The apply thread appends, and other threads read without locks. A mutation has an index within this buffer, and a
@@ -22,12 +23,15 @@ final class MutationBuffer {
     static final int PREFETCH_COUNT = 32;
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final int MAX_CHAIN_COUNT = 1 << 16;
     private static final int EXPECTED_MUTATION_BYTES = 64;
     private static final int MIN_MUTATION_BYTES = 3;
 
     // The fields of one mutation in `fields`.
     private static final int OFFSET = 0;
+    /** The key's previous mutation or, for its first one, {@code ~(index + 1)} of the next older key in its chain. */
     private static final int PREVIOUS_VERSION = 1;
+
     private static final int NEXT_VERSION = 2;
     private static final int SHARD_AND_FIRST_KEY_BYTE = 3;
     private static final int FIELD_COUNT = 4;
@@ -37,6 +41,8 @@ final class MutationBuffer {
     private final int[] fields;
     /** Open addressing, at most half full. A slot is 0, or the key's hash (high half) and its last index + 1. */
     private final long[] slots;
+    /** For each chain of scanned keys, the index + 1 of the newest key's first mutation. Prefixes may share a chain. */
+    private final AtomicIntegerArray chainHeads;
 
     private ScanIndex scanIndex = new ScanIndex(this);
     private long firstPosition;
@@ -55,6 +61,7 @@ final class MutationBuffer {
         bytes = new byte[byteCapacity];
         fields = new int[FIELD_COUNT * mutationCapacity];
         slots = new long[2 * mutationCapacity];
+        chainHeads = new AtomicIntegerArray(Math.min(MAX_CHAIN_COUNT, Integer.highestOneBit(mutationCapacity / 8)));
     }
 
     /** Returns an empty buffer of {@code byteCapacity}: this one unless it has grown. No reader may still use it. */
@@ -63,6 +70,7 @@ final class MutationBuffer {
             return new MutationBuffer(byteCapacity);
         }
         Arrays.fill(slots, 0);
+        for (int chain = 0; chain < chainHeads.length(); chain++) chainHeads.setPlain(chain, 0);
         scanIndex = new ScanIndex(this);
         byteCount = 0;
         mutationCount = 0;
@@ -161,7 +169,7 @@ final class MutationBuffer {
             if (content == 0) return NONE;
             if (isMatch(content, hash, shard, key, keyOffset, keyLength)) {
                 int index = (int) content - 1;
-                while (index >= limit) index = getPreviousVersion(index);
+                while (index >= limit) index = Math.max(NONE, fields[FIELD_COUNT * index + PREVIOUS_VERSION]);
                 return index;
             }
         }
@@ -188,8 +196,14 @@ final class MutationBuffer {
         return next == NONE || next >= limit;
     }
 
-    int getPreviousVersion(int index) {
-        return fields[FIELD_COUNT * index + PREVIOUS_VERSION];
+    /** Returns the first mutation of the newest key in the chain that holds the keys of {@code prefix}, or NONE. */
+    int getNewestScannedKey(int prefix) {
+        return chainHeads.getAcquire(getChain(prefix)) - 1;
+    }
+
+    /** Returns the next element of the chain that holds {@code index}, or NONE. */
+    int getOlderScannedKey(int index) {
+        return ~fields[FIELD_COUNT * index + PREVIOUS_VERSION] - 1;
     }
 
     boolean isDelete(int index) {
@@ -258,7 +272,13 @@ final class MutationBuffer {
 
         int previous = (int) slots[slot] - 1;
         fields[FIELD_COUNT * index + PREVIOUS_VERSION] = previous;
-        if (previous != NONE) fields[FIELD_COUNT * previous + NEXT_VERSION] = index;
+        if (previous != NONE) {
+            fields[FIELD_COUNT * previous + NEXT_VERSION] = index;
+        } else if (getFamily(index) == RowFamily.SCANNED) {
+            int chain = getChain(getPrefix(index));
+            fields[FIELD_COUNT * index + PREVIOUS_VERSION] = ~chainHeads.getPlain(chain);
+            chainHeads.setRelease(chain, index + 1);
+        }
         SLOT.setRelease(slots, slot, (long) hash << 32 | (index + 1));
     }
 
@@ -271,6 +291,11 @@ final class MutationBuffer {
 
     private int hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
         return (int) Hashes.hashBytes(hashSeed + shard, key, keyOffset, keyLength);
+    }
+
+    /** Up to 2,048 shards have their own chain for each first key byte below 32. */
+    private int getChain(int prefix) {
+        return (32 * (prefix >>> 8) + (prefix & 0xff)) & (chainHeads.length() - 1);
     }
 
     private int getFirstSlot(int hash) {

@@ -2,56 +2,61 @@ package io.fenceq.store.raft.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The scanned keys of a {@link MutationBuffer} in key order. Scans build it on demand, and only for the first key bytes
- * that they cover, so the apply thread never pays for order. It holds the first mutation of each key.
+ * The scanned keys of a {@link MutationBuffer} in key order. Scans build it on demand, and only for the shard and first
+ * key bytes that they cover, so the apply thread never pays for order. It holds the first mutation of each key.
  */
 final class ScanIndex {
     /** Bounds the time that one scan spends on merging. */
     private static final int MAX_MERGED_RUN_LENGTH = 1 << 15;
 
     private final MutationBuffer buffer;
-    private final NavigableMap<Integer, SortedRuns> runsByPrefix = new TreeMap<>();
-    private int indexedCount;
+    private final Map<Integer, SortedRuns> runsByPrefix = new ConcurrentHashMap<>();
 
     ScanIndex(MutationBuffer buffer) {
         this.buffer = buffer;
     }
 
     /**
-     * Returns sorted, immutable runs of mutation indexes. They cover every key that has a mutation below {@code limit}
-     * and a {@linkplain MutationBuffer#getPrefix prefix} from {@code firstPrefix} to {@code lastPrefix}.
+     * Returns sorted, immutable runs of mutation indexes. They cover every indexed key with a {@linkplain
+     * MutationBuffer#getPrefix prefix} from {@code firstPrefix} to {@code lastPrefix}.
      */
-    synchronized List<int[]> getRuns(int firstPrefix, int lastPrefix, int limit) {
-        for (; indexedCount < limit; indexedCount++) {
-            int prefix = buffer.getPrefix(indexedCount);
-            if (buffer.getFamily(indexedCount) == RowFamily.SCANNED
-                    && buffer.getPreviousVersion(indexedCount) == MutationBuffer.NONE) {
-                runsByPrefix
-                        .computeIfAbsent(prefix, unused -> new SortedRuns())
-                        .unsorted
-                        .add(indexedCount);
-            }
-        }
+    List<int[]> getRuns(int firstPrefix, int lastPrefix) {
         List<int[]> result = new ArrayList<>();
-        for (SortedRuns runs :
-                runsByPrefix.subMap(firstPrefix, true, lastPrefix, true).values()) {
-            runs.sortNewKeys();
-            result.addAll(runs.sorted);
+        for (int prefix = firstPrefix; prefix <= lastPrefix; prefix++) {
+            if (buffer.getNewestScannedKey(prefix) != MutationBuffer.NONE) {
+                runsByPrefix.computeIfAbsent(prefix, SortedRuns::new).addRunsTo(result);
+            }
         }
         return result;
     }
 
     private final class SortedRuns {
-        final IntList unsorted = new IntList();
-        final List<int[]> sorted = new ArrayList<>();
+        private final int prefix;
+        private final List<int[]> sorted = new ArrayList<>();
+        private int newestSortedIndex = MutationBuffer.NONE;
 
-        void sortNewKeys() {
-            int[] run = unsorted.removeAll();
-            if (run.length == 0) return;
+        SortedRuns(int prefix) {
+            this.prefix = prefix;
+        }
+
+        synchronized void addRunsTo(List<int[]> result) {
+            IntList unsorted = new IntList();
+            int newest = buffer.getNewestScannedKey(prefix);
+            for (int index = newest; index > newestSortedIndex; index = buffer.getOlderScannedKey(index)) {
+                if (buffer.getPrefix(index) == prefix) unsorted.add(index);
+            }
+            newestSortedIndex = newest;
+            addRun(unsorted.removeAll());
+            result.addAll(sorted);
+        }
+
+        private void addRun(int[] newKeys) {
+            if (newKeys.length == 0) return;
+            int[] run = newKeys;
             KeySorter.sortByKey(buffer, run);
             while (!sorted.isEmpty()) {
                 int lastLength = sorted.get(sorted.size() - 1).length;

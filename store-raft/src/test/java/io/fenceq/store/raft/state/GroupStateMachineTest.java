@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,32 @@ final class GroupStateMachineTest {
                             () -> result.complete(replica.getMachine().read(read)));
             replica.commitMutations(0, mutations -> {});
             assertEquals(new ReadResult.Values(2, List.of()), result.getNow(null));
+        }
+    }
+
+    @Test
+    void refusesGetWhoseValuesExceedRequestLimit() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            byte[] key = createKey(SCANNED, 0);
+            replica.commitMutations(0, mutations -> mutations.put(key, new byte[1 << 20], NEVER_EXPIRES));
+            ReadOperation get = new ReadOperation.Get(SHARD, 1, 1, Collections.nCopies(100_000, key));
+            assertEquals(ReadResult.UNAVAILABLE, replica.getMachine().read(get));
+        }
+    }
+
+    /** The delete of an expired row must not become durable before the shard time at which the row expired. */
+    @Test
+    void keepsRowAfterCrashThatLosesItsExpiryTime() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            putRows(replica, RETAINED, 0, 1, 100);
+            putRows(replica, RETAINED, 1, 2, 50);
+            replica.commitMutations(50, mutations -> {});
+            replica.flushState();
+            replica.commitMutations(100, mutations -> {});
+            retryUntil(() -> replica.getStatistic("swept_rows_total"), count -> count > 0);
+            assertEquals(1, replica.getStatistic("swept_rows_total"));
+            replica.restart();
+            assertNotNull(getValue(replica, RETAINED, 0));
         }
     }
 

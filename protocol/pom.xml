@@ -13,6 +13,9 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource><directory>src/main/proto</directory></resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>

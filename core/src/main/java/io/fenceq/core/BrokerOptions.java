@@ -1,0 +1,55 @@
+package io.fenceq.core;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The limits of a broker's buffers and caches.
+ *
+ * @param idBlockSize task IDs per epoch; at most 2^20
+ * @param maxBatchBytes the size at which a commit is sealed, and at which a store request or a frame is sent
+ * @param maxRequestsInFlight store requests of each kind that await their result, per store group. Work that arrives
+ *     meanwhile joins the next request, so batches grow with load and an idle broker adds no delay.
+ * @param cacheBytes cached rows that are not in use
+ * @param maxPageRows the largest page of an index
+ * @param maxIndexEntries index entries in memory, beyond which each index keeps only a minimal page
+ * @param maxCachedQueues queue routes at the gateway
+ * @param maxPendingEnqueues unanswered enqueues at the gateway, and again at the owner. One shard may have a quarter of
+ *     them. Other requests have four times this limit, so that workers drain an overloaded broker.
+ * @param maxPendingBytes the size of those enqueues, and again of the hand-outs that await their commit
+ * @param maxLeases leased tasks, beyond which the owner hands out no more
+ */
+public record BrokerOptions(
+        int idBlockSize,
+        int maxBatchBytes,
+        int maxRequestsInFlight,
+        long cacheBytes,
+        int maxPageRows,
+        int maxIndexEntries,
+        int maxCachedQueues,
+        int maxPendingEnqueues,
+        long maxPendingBytes,
+        int maxLeases) {
+    public static final int MAX_ID_BLOCK_SIZE = 1 << 20;
+
+    public BrokerOptions {
+        checkArgument(idBlockSize >= 1 && idBlockSize <= MAX_ID_BLOCK_SIZE, "idBlockSize=%s", idBlockSize);
+        checkArgument(maxRequestsInFlight >= 1, "maxRequestsInFlight=%s", maxRequestsInFlight);
+        checkArgument(maxPageRows >= 1, "maxPageRows=%s", maxPageRows);
+    }
+
+    /** Returns limits in proportion to this JVM's maximum heap size. */
+    public static BrokerOptions getDefaults() {
+        long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), 8L << 30);
+        return new BrokerOptions(
+                MAX_ID_BLOCK_SIZE,
+                1 << 20,
+                2,
+                heapBytes / 16,
+                1024,
+                (int) (heapBytes / 4096),
+                (int) (heapBytes / 4096),
+                (int) Math.min(32_768, heapBytes / 32_768),
+                Math.min(64 << 20, heapBytes / 32),
+                (int) (heapBytes / 8192));
+    }
+}

@@ -1,0 +1,10 @@
+package io.fenceq.core;
+
+/** The core's only source of time. */
+public interface Clock {
+    /** Returns monotonic time from an arbitrary origin. */
+    long getNanos();
+
+    /** Returns milliseconds since the Unix epoch. Used for timestamps and {@code runAt}, never for leases. */
+    long getWallMillis();
+}

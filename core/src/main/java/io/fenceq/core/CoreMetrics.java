@@ -1,0 +1,53 @@
+package io.fenceq.core;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Counters that the core thread writes and any thread reads. */
+public final class CoreMetrics {
+    public enum Counter {
+        ENQUEUED_TASKS("fenceq_enqueued_tasks_total", "Tasks created."),
+        DUPLICATE_ENQUEUES("fenceq_duplicate_enqueues_total", "Enqueues of a known task key."),
+        LEASED_TASKS("fenceq_leased_tasks_total", "Attempts started."),
+        COMPLETED_TASKS("fenceq_completed_tasks_total", "Tasks completed."),
+        FAILED_ATTEMPTS("fenceq_failed_attempts_total", "Attempts that a worker reported as failed."),
+        EXPIRED_LEASES("fenceq_expired_leases_total", "Task leases that expired."),
+        STALE_RECEIPTS("fenceq_stale_receipts_total", "Requests rejected for a stale attempt or epoch."),
+        OVERLOADED_REQUESTS("fenceq_overloaded_requests_total", "Requests refused with OVERLOADED."),
+        STORE_WRITES("fenceq_store_writes_total", "Write requests sent to the store."),
+        STORE_READS("fenceq_store_reads_total", "Read requests sent to the store."),
+        STORE_WRITE_TIMEOUTS("fenceq_store_write_timeouts_total", "Write requests with an unknown outcome."),
+        STORE_READ_TIMEOUTS("fenceq_store_read_timeouts_total", "Read requests that no replica answered."),
+        UNCERTAIN_WRITES("fenceq_uncertain_writes_total", "Shard lease renewals after an overdue or lost commit."),
+        FENCED_COMMITS("fenceq_fenced_commits_total", "Commits rejected because another owner held the shard."),
+        FENCED_COMPLETIONS("fenceq_fenced_completions_total", "Fenced commits that carried a task completion."),
+        TAKEOVERS("fenceq_takeovers_total", "Shard leases acquired.");
+
+        private final String metricName;
+        private final String help;
+
+        Counter(String metricName, String help) {
+            this.metricName = metricName;
+            this.help = help;
+        }
+
+        public String getMetricName() {
+            return metricName;
+        }
+
+        public String getHelp() {
+            return help;
+        }
+    }
+
+    private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
+
+    @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
+    public long get(Counter counter) {
+        return values.get(counter.ordinal());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public void increment(Counter counter) {
+        values.lazySet(counter.ordinal(), values.getPlain(counter.ordinal()) + 1);
+    }
+}

@@ -1,0 +1,68 @@
+package io.fenceq.core.common;
+
+import io.fenceq.core.CoreMetrics;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+
+/** Limits the number and size of unanswered requests. Enqueues are refused first, so that workers can drain. */
+public final class Admission {
+    private static final int OTHER_REQUEST_FACTOR = 4;
+
+    private final Context context;
+    private final String scope;
+    private final int maxEnqueues;
+    private final long maxEnqueueBytes;
+    private int enqueueCount;
+    private long enqueueBytes;
+    private int otherCount;
+
+    public Admission(Context context, String scope, int maxEnqueues, long maxEnqueueBytes) {
+        this.context = context;
+        this.scope = scope;
+        this.maxEnqueues = Math.max(1, maxEnqueues);
+        this.maxEnqueueBytes = maxEnqueueBytes;
+    }
+
+    /** Returns whether {@code request} fits. One enqueue of any valid size always does. */
+    public boolean hasCapacity(Request request) {
+        return countEnqueues(request) == 0
+                ? otherCount < OTHER_REQUEST_FACTOR * maxEnqueues
+                : enqueueCount < maxEnqueues && enqueueBytes <= maxEnqueueBytes;
+    }
+
+    public void add(Request request) {
+        update(request, 1);
+    }
+
+    public void remove(Request request) {
+        update(request, -1);
+    }
+
+    public boolean isEmpty() {
+        return enqueueCount == 0 && otherCount == 0;
+    }
+
+    public Response createRefusal() {
+        context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
+        return Problems.createResponse(
+                ErrorCode.OVERLOADED,
+                scope + " of broker " + context.nodeName + " has too many pending requests: enqueueCount="
+                        + enqueueCount + ", enqueueBytes=" + enqueueBytes + ", otherCount=" + otherCount);
+    }
+
+    public static int countEnqueues(Request request) {
+        return request.hasEnqueueTask() ? 1 : request.getEnqueueTasks().getTasksCount();
+    }
+
+    private void update(Request request, int sign) {
+        int taskCount = countEnqueues(request);
+        if (taskCount == 0) {
+            otherCount += sign;
+        } else {
+            enqueueCount += sign * taskCount;
+            enqueueBytes += (long) sign * request.getSerializedSize();
+        }
+    }
+}

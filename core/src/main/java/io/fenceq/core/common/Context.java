@@ -1,0 +1,55 @@
+package io.fenceq.core.common;
+
+import io.fenceq.core.BrokerOptions;
+import io.fenceq.core.Clock;
+import io.fenceq.core.CoreMetrics;
+import io.fenceq.store.StoreLayout;
+import java.util.random.RandomGenerator;
+
+/** What all parts of one broker share. */
+public final class Context {
+    public static final long MILLISECOND = 1_000_000;
+    public static final long SECOND = 1_000 * MILLISECOND;
+
+    /** The shard that holds the catalog, beside its queue partitions. */
+    public static final int CATALOG_SHARD = 0;
+
+    public final String nodeName;
+    public final StoreLayout layout;
+    public final BrokerOptions options;
+    public final RandomGenerator random;
+    public final CoreMetrics metrics = new CoreMetrics();
+    public final Timers timers;
+
+    private final Clock clock;
+    private final long originNanos;
+
+    public Context(String nodeName, StoreLayout layout, BrokerOptions options, Clock clock, RandomGenerator random) {
+        this.nodeName = nodeName;
+        this.layout = layout;
+        this.options = options;
+        this.clock = clock;
+        this.random = random;
+        long origin = clock.getNanos();
+        originNanos = origin;
+        timers = new Timers(() -> clock.getNanos() - origin);
+    }
+
+    /** Returns the time since this broker started. */
+    public long getNanos() {
+        return clock.getNanos() - originNanos;
+    }
+
+    public long getWallMillis() {
+        return clock.getWallMillis();
+    }
+
+    public long toClockNanos(long nanos) {
+        return nanos + originNanos;
+    }
+
+    /** Returns a random ID other than 0. */
+    public long createRandomId() {
+        return random.nextLong() | 1;
+    }
+}

@@ -1,0 +1,73 @@
+package io.fenceq.core.common;
+
+import com.google.protobuf.Message;
+import io.fenceq.protocol.Link;
+import java.util.ArrayDeque;
+
+/** Collects the messages for one link into frames, which leave at the next flush or when they are large. */
+public final class FrameWriter<F extends Message, B extends Message.Builder> {
+    /** The size that {@link #append} should assume for a message without user data. */
+    public static final int SMALL_MESSAGE_BYTES = 128;
+
+    /** The writers that have unsent messages. */
+    public static final class Outbox {
+        private final ArrayDeque<FrameWriter<?, ?>> writers = new ArrayDeque<>();
+        private final int maxFrameBytes;
+
+        public Outbox(Context context) {
+            maxFrameBytes = context.options.maxBatchBytes();
+        }
+
+        public void flush() {
+            for (FrameWriter<?, ?> writer; (writer = writers.poll()) != null; ) {
+                writer.isQueued = false;
+                writer.sendFrame();
+            }
+        }
+    }
+
+    private final Outbox outbox;
+    private final Link<F> link;
+    private final B frame;
+    private long frameBytes;
+    private boolean hasFrame;
+    private boolean isQueued;
+    private boolean isClosed;
+
+    /** {@code frame} is an empty builder of {@code F}. */
+    public FrameWriter(Outbox outbox, Link<F> link, B frame) {
+        this.outbox = outbox;
+        this.link = link;
+        this.frame = frame;
+    }
+
+    /** Returns the frame to which the caller adds a message of about {@code bytes}. */
+    public B append(int bytes) {
+        if (frameBytes >= outbox.maxFrameBytes) sendFrame();
+        frameBytes += bytes;
+        hasFrame = true;
+        if (!isQueued) outbox.writers.add(this);
+        isQueued = true;
+        return frame;
+    }
+
+    public B append() {
+        return append(SMALL_MESSAGE_BYTES);
+    }
+
+    /** Sends what is pending and closes the link. Later messages are dropped. */
+    public void close() {
+        if (isClosed) return;
+        sendFrame();
+        isClosed = true;
+        link.close();
+    }
+
+    @SuppressWarnings("unchecked") // B builds F.
+    private void sendFrame() {
+        if (hasFrame && !isClosed) link.send((F) frame.build());
+        frame.clear();
+        frameBytes = 0;
+        hasFrame = false;
+    }
+}

@@ -1,0 +1,68 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Response;
+import java.util.function.Consumer;
+
+/** One request at the gateway, over all its steps and retries. It is answered once. */
+final class Call {
+    private static final long TIMEOUT = 5 * SECOND;
+
+    final long deadlineNanos;
+
+    /** Whether a step may have been applied without its result being known. */
+    boolean isInDoubt;
+
+    private final Consumer<Response> callback;
+    private boolean isAnswered;
+
+    Call(Context context, Consumer<Response> callback) {
+        this(context.getNanos() + TIMEOUT, callback);
+    }
+
+    private Call(long deadlineNanos, Consumer<Response> callback) {
+        this.deadlineNanos = deadlineNanos;
+        this.callback = callback;
+    }
+
+    /** Returns a call with this call's deadline and an outcome of its own. */
+    Call createPart(Consumer<Response> partCallback) {
+        return new Call(deadlineNanos, partCallback);
+    }
+
+    boolean isAnswered() {
+        return isAnswered;
+    }
+
+    void reply(Response response) {
+        if (response.hasProblem()) fail(response.getProblem());
+        else answer(response);
+    }
+
+    void reply(Response.Builder response) {
+        answer(response.build());
+    }
+
+    void fail(ErrorCode code, String detail) {
+        fail(Problems.create(code, detail));
+    }
+
+    /** A retryable error says "not applied" only if that holds for every earlier step too. */
+    void fail(Problem problem) {
+        answer(
+                isInDoubt && problem.getRetryable()
+                        ? Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, problem.getDetail())
+                        : Response.newBuilder().setProblem(problem).build());
+    }
+
+    private void answer(Response response) {
+        if (isAnswered) return;
+        isAnswered = true;
+        callback.accept(response);
+    }
+}

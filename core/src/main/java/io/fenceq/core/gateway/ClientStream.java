@@ -1,0 +1,120 @@
+package io.fenceq.core.gateway;
+
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The gateway's end of one OpenStream call. */
+final class ClientStream implements LinkListener<ClientFrame> {
+    // Counted in checks of 100 ms rather than in time, so that a pause of this broker is not taken for the worker's.
+    private static final int IDLE_CHECKS_BEFORE_HEARTBEAT = 5;
+    private static final int SILENT_CHECKS_BEFORE_CLOSE = 300;
+
+    private final Gateway gateway;
+    private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
+    private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
+    private @Nullable StreamSession session;
+    private int idleCheckCount;
+    private int silentCheckCount;
+    private boolean isGoingAway;
+    private boolean isClosed;
+
+    ClientStream(Gateway gateway, FrameWriter.Outbox outbox, Link<ServerFrame> link) {
+        this.gateway = gateway;
+        writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
+        writer.append();
+    }
+
+    ServerFrame.Builder append(int bytes) {
+        idleCheckCount = 0;
+        return writer.append(bytes);
+    }
+
+    @Override
+    public void onFrame(ClientFrame frame) {
+        silentCheckCount = 0;
+        Problem problem = frame.hasSubscription() ? subscribe(frame) : null;
+        if (session == null && frame.getCredits() != 0 && problem == null) {
+            problem = Problems.create(ErrorCode.INVALID_ARGUMENT, "credits require a subscription");
+        }
+        if (problem != null) {
+            append(0).setProblem(problem);
+            close();
+            return;
+        }
+        for (Request request : frame.getRequestsList()) submit(request);
+        if (session != null) {
+            session.observeWorkerTime(frame.getWorkerTimeMillis());
+            if (frame.getCredits() != 0) session.grantCredits(Integer.toUnsignedLong(frame.getCredits()));
+            if (frame.getUnsubscribe()) session.unsubscribe();
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        close();
+    }
+
+    void close() {
+        if (isClosed) return;
+        isClosed = true;
+        writer.close();
+        List.copyOf(cancellationsByPollId.values()).forEach(Runnable::run);
+        if (session != null) session.close();
+        gateway.removeStream(this);
+    }
+
+    void sendGoAway() {
+        if (isGoingAway) return;
+        isGoingAway = true;
+        append(0).setGoAway(true);
+        if (session != null) session.stop();
+    }
+
+    void checkLiveness() {
+        if (++idleCheckCount >= IDLE_CHECKS_BEFORE_HEARTBEAT) append(0);
+        if (session != null && ++silentCheckCount >= SILENT_CHECKS_BEFORE_CLOSE) close();
+    }
+
+    private @Nullable Problem subscribe(ClientFrame frame) {
+        if (session != null)
+            return Problems.create(ErrorCode.INVALID_ARGUMENT, "the stream already has a subscription");
+        Problem problem = gateway.validator.findProblem(frame.getSubscription());
+        if (problem != null) return problem;
+        gateway.closeSession(frame.getSubscription().getSessionId());
+        session = new StreamSession(gateway.pools, this, frame.getSubscription());
+        if (isGoingAway) session.stop();
+        return null;
+    }
+
+    private void submit(Request request) {
+        long id = request.getId();
+        if (!request.hasLeaseTasks()) {
+            gateway.submit(request, response -> sendResponse(id, response));
+            return;
+        }
+        long pollId = gateway.pools.createId();
+        cancellationsByPollId.put(pollId, () -> {});
+        Runnable cancellation = gateway.submit(request, response -> {
+            cancellationsByPollId.remove(pollId);
+            sendResponse(id, response);
+        });
+        cancellationsByPollId.replace(pollId, cancellation);
+    }
+
+    private void sendResponse(long id, Response response) {
+        Response identified = response.toBuilder().setId(id).build();
+        append(identified.getSerializedSize()).addResponses(identified);
+    }
+}

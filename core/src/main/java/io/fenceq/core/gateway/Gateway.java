@@ -1,0 +1,156 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.PeerConnector;
+import io.fenceq.core.common.Admission;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.membership.Membership;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The gateway role of a broker: it validates and admits its clients' requests, and takes them to their owners. */
+public final class Gateway {
+    private static final long STREAM_CHECK_INTERVAL = 100 * MILLISECOND;
+
+    final RequestValidator validator;
+    final WorkerPools pools;
+
+    private final Context context;
+    private final FrameWriter.Outbox outbox;
+    private final Admission admission;
+    private final QueueRequests queueRequests;
+    private final TaskRequests taskRequests;
+    private final TaskListings taskListings;
+    private final Polls polls;
+    private final Set<ClientStream> streams = new LinkedHashSet<>();
+    private final Timers.Timer streamTimer;
+    private boolean isDraining;
+
+    public Gateway(Context context, Membership membership, PeerConnector peers) {
+        this.context = context;
+        outbox = new FrameWriter.Outbox(context);
+        admission = new Admission(
+                context, "the gateway", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
+        validator = new RequestValidator(context);
+        pools = new WorkerPools(context, membership, peers, outbox);
+        var directory = new QueueDirectory(context, pools.router);
+        queueRequests = new QueueRequests(pools.router, directory);
+        taskRequests = new TaskRequests(pools.router, directory, validator);
+        taskListings = new TaskListings(directory, taskRequests);
+        polls = new Polls(pools, directory, taskRequests);
+        streamTimer = context.timers.create(this::checkStreams);
+    }
+
+    /** Calls {@code callback} once. Returns the action to run if the caller disconnects. */
+    public Runnable submit(Request request, Consumer<Response> callback) {
+        Problem problem = validator.findProblem(request);
+        if (problem != null || !admission.hasCapacity(request)) {
+            callback.accept(
+                    problem == null
+                            ? admission.createRefusal()
+                            : Response.newBuilder().setProblem(problem).build());
+            return () -> {};
+        }
+        admission.add(request);
+        Consumer<Response> admittedCallback = response -> {
+            admission.remove(request);
+            callback.accept(response);
+        };
+        if (request.hasLeaseTasks()) return polls.leaseTasks(request.getLeaseTasks(), admittedCallback);
+        startCall(new Call(context, admittedCallback), request);
+        return () -> {};
+    }
+
+    public LinkListener<ClientFrame> acceptClient(Link<ServerFrame> link) {
+        var stream = new ClientStream(this, outbox, link);
+        streams.add(stream);
+        if (isRefusingStreams()) stream.sendGoAway();
+        streamTimer.scheduleWithin(STREAM_CHECK_INTERVAL);
+        return stream;
+    }
+
+    /** Closes the stream of a session that has opened another, here or at another gateway. */
+    public void closeSession(long sessionId) {
+        if (pools.findSession(sessionId) instanceof StreamSession session) session.stream.close();
+    }
+
+    public void flush() {
+        pools.distributeCredits();
+        outbox.flush();
+    }
+
+    public void startDraining() {
+        isDraining = true;
+        polls.startDraining();
+        streams.forEach(ClientStream::sendGoAway);
+    }
+
+    public boolean isIdle() {
+        return admission.isEmpty() && streams.isEmpty();
+    }
+
+    void removeStream(ClientStream stream) {
+        streams.remove(stream);
+    }
+
+    private void startCall(Call call, Request request) {
+        switch (request.getOperationCase()) {
+            case ENQUEUE_TASK -> {
+                var task = request.getEnqueueTask();
+                taskRequests.routeByKey(call, request, task.getQueue(), task.getOrderingKey(), task.getTaskKey());
+            }
+            case GET_TASK -> {
+                var query = request.getGetTask();
+                taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), query.getTaskKey());
+            }
+            case REPAIR_TASK -> {
+                var repair = request.getRepairTask();
+                taskRequests.routeByKey(call, request, repair.getQueue(), repair.getOrderingKey(), repair.getTaskKey());
+            }
+            case GET_ORDERING_KEY -> {
+                var query = request.getGetOrderingKey();
+                taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), "");
+            }
+            case UPDATE_ORDERING_KEY -> {
+                var update = request.getUpdateOrderingKey();
+                taskRequests.routeByKey(call, request, update.getQueue(), update.getOrderingKey(), "");
+            }
+            case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> taskRequests.routeByReceipt(call, request);
+            case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request.getEnqueueTasks());
+            case LIST_TASKS -> taskListings.listTasks(call, request.getListTasks());
+            case REPAIR_TASKS -> taskListings.repairTasks(call, request.getRepairTasks());
+            case CREATE_QUEUE -> queueRequests.createQueue(call, request);
+            case GET_QUEUE -> queueRequests.getQueue(call, request.getGetQueue().getQueue());
+            case UPDATE_QUEUE -> queueRequests.updateQueue(call, request);
+            case DELETE_QUEUE -> queueRequests.deleteQueue(call, request);
+            case LIST_QUEUES -> queueRequests.listQueues(call, request);
+            case LEASE_TASKS, OPERATION_NOT_SET ->
+                throw new IllegalStateException("operation=" + request.getOperationCase());
+        }
+    }
+
+    private boolean isRefusingStreams() {
+        return isDraining || pools.router.isIsolated();
+    }
+
+    private void checkStreams() {
+        boolean isRefusing = isRefusingStreams();
+        for (ClientStream stream : List.copyOf(streams)) {
+            if (isRefusing) stream.sendGoAway();
+            stream.checkLiveness();
+        }
+        if (!streams.isEmpty()) streamTimer.scheduleWithin(STREAM_CHECK_INTERVAL);
+    }
+}

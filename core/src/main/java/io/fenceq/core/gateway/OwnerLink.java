@@ -1,0 +1,91 @@
+package io.fenceq.core.gateway;
+
+import io.fenceq.core.PeerConnector;
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.store.Member;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The gateway's end of its link to one owner. It closes if the owner is silent while something awaits its answer. */
+final class OwnerLink implements LinkListener<OwnerFrame> {
+    // Counted in checks of 100 ms rather than in time, so that a pause of this broker is not taken for the owner's.
+    private static final int SILENT_CHECKS_BEFORE_PING = 5;
+    private static final int SILENT_CHECKS_BEFORE_CLOSE = 20;
+    /** An idle link is pinged too, rarely: announcements and notices arrive unasked. */
+    private static final int IDLE_CHECKS_BEFORE_PING = 100;
+
+    final long incarnation;
+    final Map<Long, OutstandingPull> pullsById = new LinkedHashMap<>();
+    final Map<Long, PollSession> pollsByProbeId = new LinkedHashMap<>();
+
+    private final Router router;
+    private final FrameWriter<GatewayFrame, GatewayFrame.Builder> writer;
+    private final Map<Long, Router.Step> stepsById = new LinkedHashMap<>();
+    private int silentCheckCount;
+    private int idleCheckCount;
+    private boolean isClosed;
+
+    OwnerLink(Router router, Member member, PeerConnector peers) {
+        this.router = router;
+        incarnation = member.incarnation();
+        writer = new FrameWriter<>(router.outbox, peers.connect(member, this), GatewayFrame.newBuilder());
+        writer.append().setIncarnation(router.membership.getIncarnation());
+    }
+
+    GatewayFrame.Builder append() {
+        return writer.append();
+    }
+
+    void sendStep(Router.Step step) {
+        stepsById.put(step.request.getId(), step);
+        writer.append(step.request.getSerializedSize()).addRequests(step.request);
+    }
+
+    @Override
+    public void onFrame(OwnerFrame frame) {
+        silentCheckCount = 0;
+        idleCheckCount = 0;
+        router.observeViewVersion(frame.getViewVersion());
+        router.listener.onHandOuts(this, frame);
+        for (ShardResponse response : frame.getResponsesList()) {
+            Router.Step step = stepsById.remove(response.getId());
+            if (step != null) router.handleResponse(step, response);
+        }
+        router.listener.onAnnouncements(this, frame);
+    }
+
+    @Override
+    public void onClosed() {
+        close();
+    }
+
+    void close() {
+        if (isClosed) return;
+        isClosed = true;
+        writer.close();
+        router.removeLink(this);
+        List<Router.Step> steps = List.copyOf(stepsById.values());
+        stepsById.clear();
+        steps.forEach(router::retryUncertainStep);
+    }
+
+    void checkDeadlines() {
+        long nowNanos = router.context.getNanos();
+        List<Router.Step> expiredSteps = new ArrayList<>();
+        stepsById.values().removeIf(step -> step.call.deadlineNanos <= nowNanos && expiredSteps.add(step));
+        for (Router.Step step : expiredSteps) {
+            step.call.isInDoubt = true;
+            Router.failStep(step);
+        }
+        boolean isIdle = stepsById.isEmpty() && pullsById.isEmpty() && pollsByProbeId.isEmpty();
+        if (isIdle && silentCheckCount == 0 && ++idleCheckCount < IDLE_CHECKS_BEFORE_PING) return;
+        if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
+        else if (silentCheckCount == SILENT_CHECKS_BEFORE_CLOSE) close();
+    }
+}

@@ -1,0 +1,194 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.HandOut;
+import io.fenceq.core.proto.Probe;
+import io.fenceq.core.proto.Pull;
+import io.fenceq.core.proto.SessionNotice;
+import io.fenceq.protocol.v1.LeaseNotice;
+import io.fenceq.protocol.v1.LeaseTasksRequest;
+import io.fenceq.protocol.v1.LeasedTask;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One LeaseTasks request. It asks the owners whether they have tasks, so that it finds every task that was ready when it
+ * arrived, and pulls from one owner at a time, so that its response has a bounded size.
+ */
+final class PollSession extends Session {
+    private static final long MAX_RESPONSE_BYTES = 2_500_000;
+    /** Once it has a task, a poll visits at most this many owners, and waits at most this long for further ones. */
+    private static final int MAX_PRODUCTIVE_PULLS = 4;
+
+    private static final long MAX_COLLECTION_TIME = 50 * MILLISECOND;
+    /** How long after its wait a poll still awaits owners that have not answered, and then its outstanding pull. */
+    private static final long PROBE_TIMEOUT = SECOND;
+
+    private static final long PULL_TIMEOUT = 4 * SECOND;
+
+    private record AttemptId(int shard, long taskId, int attempt) {}
+
+    private final Polls polls;
+    private final LeaseTasksRequest request;
+    private final Consumer<PollSession> onFinished;
+    private final Timers.Timer timer;
+    private final List<LeasedTask> tasks = new ArrayList<>();
+    private final Set<AttemptId> receivedAttempts = new HashSet<>();
+    private long waitDeadlineNanos;
+    private long probeDeadlineNanos;
+    private int remainingTasks;
+    private long remainingBytes = MAX_RESPONSE_BYTES;
+    private int pendingProbeCount;
+    private int productivePullCount;
+    private boolean mayHaveLostHandOut;
+    private boolean isFinished;
+
+    PollSession(Polls polls, LeaseTasksRequest request, Consumer<PollSession> onFinished) {
+        super(polls.pools.context.createRandomId(), polls.pools.joinPool(request.getQueuesList()));
+        this.polls = polls;
+        this.request = request;
+        this.onFinished = onFinished;
+        timer = polls.pools.context.timers.create(this::checkFinished);
+        waitDeadlineNanos = getNanos() + request.getWaitMillis() * MILLISECOND;
+        probeDeadlineNanos = waitDeadlineNanos + PROBE_TIMEOUT;
+        remainingTasks = request.hasMaxTasks() ? request.getMaxTasks() : 1;
+    }
+
+    void start(Collection<OwnerLink> owners) {
+        polls.pools.addSession(this);
+        for (OwnerLink link : owners) {
+            long probeId = polls.pools.createId();
+            link.pollsByProbeId.put(probeId, this);
+            link.append().addProbes(Probe.newBuilder().setProbeId(probeId).setPoolId(pool.id));
+            pendingProbeCount++;
+        }
+        offerCredits();
+    }
+
+    /** Returns the leased tasks, and forgets their payloads. */
+    List<LeasedTask> takeTasks() {
+        List<LeasedTask> taken = List.copyOf(tasks);
+        tasks.clear();
+        return taken;
+    }
+
+    /** Returns whether a lease may exist of which only a notice will tell. */
+    boolean mayHaveLostHandOut() {
+        return mayHaveLostHandOut || !pulls.isEmpty();
+    }
+
+    void onProbeAnswered() {
+        if (--pendingProbeCount == 0) polls.pools.markChanged(pool);
+    }
+
+    /** Ends the wait early. The poll still returns what it is being handed. */
+    void stopWaiting() {
+        waitDeadlineNanos = Math.min(waitDeadlineNanos, getNanos());
+        probeDeadlineNanos = Math.min(probeDeadlineNanos, waitDeadlineNanos + PROBE_TIMEOUT);
+        checkFinished();
+    }
+
+    void checkFinished() {
+        if (isFinished) return;
+        long nowNanos = getNanos();
+        boolean hasVisitedOwners = pendingProbeCount == 0 && !pool.hasAnnouncedTasks();
+        boolean isDone = nowNanos >= probeDeadlineNanos || (nowNanos >= waitDeadlineNanos && hasVisitedOwners);
+        if (pulls.isEmpty() ? isDone : nowNanos >= probeDeadlineNanos + PULL_TIMEOUT) {
+            finish();
+        } else if (nowNanos < waitDeadlineNanos) {
+            // Only the deadline or a pull can end this wait, so the pool's changes need not be watched.
+            pool.unwatchPoll(this);
+            timer.scheduleBy(waitDeadlineNanos);
+        } else {
+            pool.watchPoll(this);
+            timer.scheduleBy(nowNanos < probeDeadlineNanos ? probeDeadlineNanos : probeDeadlineNanos + PULL_TIMEOUT);
+        }
+    }
+
+    void finish() {
+        if (isFinished) return;
+        isFinished = true;
+        timer.cancel();
+        pool.unwatchPoll(this);
+        pool.addCredits(this, -freeCredits);
+        List.copyOf(pulls).forEach(OutstandingPull::recall);
+        polls.pools.leavePool(pool);
+        onFinished.accept(this);
+    }
+
+    @Override
+    Pull.Builder preparePull(int requestedCredits) {
+        pool.addCredits(this, -freeCredits);
+        return Pull.newBuilder()
+                .setCredits(remainingTasks)
+                .setMaxBytes(remainingBytes)
+                .setWorkerId(request.getWorkerId())
+                .setLeaseMillis(request.getLeaseMillis());
+    }
+
+    @Override
+    boolean canStand() {
+        return false;
+    }
+
+    @Override
+    void onHandOut(HandOut handOut, long leaseStartNanos) {
+        LeasedTask task = handOut.getTask();
+        receivedAttempts.add(new AttemptId(handOut.getShard(), task.getTaskId(), task.getAttempt()));
+        if (isFinished) {
+            polls.releaseTask(task.getReceipt());
+            return;
+        }
+        if (tasks.isEmpty()) {
+            waitDeadlineNanos = Math.min(waitDeadlineNanos, getNanos());
+            probeDeadlineNanos = Math.min(probeDeadlineNanos, getNanos() + MAX_COLLECTION_TIME);
+        }
+        tasks.add(task);
+        remainingTasks--;
+        remainingBytes -= task.getSerializedSize();
+    }
+
+    @Override
+    void onCreditsReturned(int credits, boolean isInDoubt) {
+        mayHaveLostHandOut |= isInDoubt;
+    }
+
+    @Override
+    void onPullEnded() {
+        if (isFinished) return;
+        if (!tasks.isEmpty()) productivePullCount++;
+        if (remainingTasks == 0
+                || remainingBytes <= 0
+                || productivePullCount == MAX_PRODUCTIVE_PULLS
+                || getNanos() >= probeDeadlineNanos) {
+            finish();
+        } else {
+            offerCredits();
+        }
+    }
+
+    /** The client never saw such an attempt, so it is released at once instead of holding its key for a whole lease. */
+    @Override
+    void onLeaseNotice(SessionNotice notice) {
+        LeaseNotice lease = notice.getNotice();
+        if (!receivedAttempts.contains(new AttemptId(notice.getShard(), lease.getTaskId(), lease.getAttempt()))) {
+            polls.releaseTask(lease.getReceipt());
+        }
+    }
+
+    private void offerCredits() {
+        pool.addCredits(this, remainingTasks);
+        pool.watchPoll(this);
+    }
+
+    private long getNanos() {
+        return polls.pools.context.getNanos();
+    }
+}

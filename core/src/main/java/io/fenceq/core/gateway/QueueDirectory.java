@@ -1,0 +1,188 @@
+package io.fenceq.core.gateway;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.proto.FinishDeletion;
+import io.fenceq.core.proto.LookUpQueue;
+import io.fenceq.core.proto.PartitionStatus;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.proto.SyncPartition;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.TaskCounts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Resolves queue names, and keeps partitions in step with the catalog.
+ *
+ * <p>The catalog and a queue's partitions lie in different shards, so no commit changes both. A change commits in the
+ * catalog first, and then {@link #synchronize} copies it. That is idempotent, and any gateway that meets an outdated
+ * partition runs it, so a change that its own gateway left unfinished is finished by the next.
+ */
+final class QueueDirectory {
+    /** A queue, and the state of each of its partitions at that version or a later one. */
+    record QueueState(QueueDescriptor queue, List<PartitionStatus> partitions) {}
+
+    private record Waiter(Call call, Consumer<QueueRoute> onRoute) {}
+
+    private final Context context;
+    private final Router router;
+    private final Map<String, QueueRoute> routesByName;
+    private final Map<String, List<Waiter>> waitersByName = new HashMap<>();
+
+    QueueDirectory(Context context, Router router) {
+        this.context = context;
+        this.router = router;
+        routesByName = new LinkedHashMap<>(16, 0.75f, true) {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<String, QueueRoute> eldest) {
+                return size() > context.options.maxCachedQueues();
+            }
+        };
+    }
+
+    /** Passes on the queue's route, which may be that of a deleted queue, or fails {@code call}. */
+    void resolve(Call call, String name, Consumer<QueueRoute> onRoute) {
+        QueueRoute route = routesByName.get(name);
+        if (route != null) {
+            onRoute.accept(route);
+            return;
+        }
+        var waiter = new Waiter(call, onRoute);
+        List<Waiter> laterWaiters = waitersByName.get(name);
+        if (laterWaiters == null) lookUpRoute(name, List.of(waiter));
+        else laterWaiters.add(waiter);
+    }
+
+    /** Passes on the queue's current descriptor, or fails {@code call}. */
+    void lookUp(Call call, String name, Consumer<QueueDescriptor> onQueue) {
+        var request = ShardRequest.newBuilder()
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name));
+        callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+    }
+
+    /** Sends a request whose answer is the descriptor of queue {@code name}, if it exists. */
+    void callCatalog(
+            Call call, String name, ShardRequest.Builder request, Consumer<Optional<QueueDescriptor>> onQueue) {
+        router.send(call, request.setShard(Context.CATALOG_SHARD), response -> {
+            Optional<QueueDescriptor> queue = response.getQueuesList().stream().findFirst();
+            if (queue.isPresent()) routesByName.put(name, toRoute(queue.get()));
+            else routesByName.remove(name);
+            onQueue.accept(queue);
+        });
+    }
+
+    /**
+     * Copies {@code queue} to its partitions, and finishes its deletion if one has begun. Passes on the resulting state,
+     * which is empty if the queue has been deleted.
+     */
+    void synchronize(Call call, QueueDescriptor queue, boolean advanceAck, Consumer<Optional<QueueState>> onState) {
+        syncPartitions(call, queue, advanceAck, partitions -> {
+            Consumer<Optional<QueueDescriptor>> onChange = next -> {
+                if (next.isPresent() && next.get().getQueueId() == queue.getQueueId()) {
+                    synchronize(call, next.get(), advanceAck, onState);
+                } else {
+                    var tombstone = queue.toBuilder()
+                            .setStatus(QueueDescriptor.Status.DELETED)
+                            .build();
+                    syncPartitions(call, tombstone, false, ignored -> onState.accept(Optional.empty()));
+                }
+            };
+            if (partitions.stream().anyMatch(partition -> partition.getVersion() == 0)) {
+                onChange.accept(Optional.empty());
+            } else if (queue.getStatus() == QueueDescriptor.Status.ACTIVE) {
+                onState.accept(Optional.of(new QueueState(queue, partitions)));
+            } else {
+                // If a partition has a higher version, so has the catalog, which then ignores this request.
+                boolean isEmpty = partitions.stream().allMatch(partition -> isEmpty(partition.getCounts()));
+                var deletion = FinishDeletion.newBuilder().setQueue(queue).setIsEmpty(isEmpty);
+                callCatalog(call, queue.getName(), ShardRequest.newBuilder().setFinishDeletion(deletion), onChange);
+            }
+        });
+    }
+
+    /** Sends a request to a partition of queues {@code names}. If it is outdated, repairs it and runs {@code retry}. */
+    void callPartition(
+            Call call,
+            List<String> names,
+            ShardRequest.Builder request,
+            Runnable retry,
+            Consumer<ShardResponse> onResponse) {
+        router.send(call, request, response -> {
+            if (response.getRejection() != ShardResponse.Rejection.PARTITION_OUTDATED) {
+                onResponse.accept(response);
+                return;
+            }
+            Steps.<String, Optional<QueueState>>runAll(
+                    names.stream().distinct().toList(),
+                    (name, onState) -> lookUp(call, name, queue -> synchronize(call, queue, false, onState)),
+                    states -> retry.run());
+        });
+    }
+
+    static void failNotFound(Call call, String name) {
+        call.fail(ErrorCode.QUEUE_NOT_FOUND, "queue=" + name + " does not exist");
+    }
+
+    private void syncPartitions(
+            Call call, QueueDescriptor queue, boolean advanceAck, Consumer<List<PartitionStatus>> onPartitions) {
+        QueueRoute route = toRoute(queue);
+        var sync = SyncPartition.newBuilder()
+                .setQueue(queue)
+                .setAdvanceAckWatermark(advanceAck)
+                .build();
+        Steps.<Integer, PartitionStatus>runAll(
+                IntStream.range(0, route.partitionCount()).boxed().toList(),
+                (partition, onStatus) -> router.send(
+                        call,
+                        ShardRequest.newBuilder()
+                                .setShard(route.getShard(partition))
+                                .setSyncPartition(sync),
+                        response -> onStatus.accept(response.getPartitionStatus())),
+                onPartitions);
+    }
+
+    /** Only a look-up that began after a request arrived can tell that request that the queue does not exist. */
+    private void lookUpRoute(String name, List<Waiter> waiters) {
+        List<Waiter> laterWaiters = new ArrayList<>();
+        waitersByName.put(name, laterWaiters);
+        Call lookUp = waiters.get(0).call.createPart(failure -> {
+            waitersByName.remove(name);
+            var problem = failure.getProblem();
+            // A look-up changes nothing, so the requests that waited for it were not applied.
+            ErrorCode code = problem.getCode() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : problem.getCode();
+            for (Waiter waiter : waiters) waiter.call.fail(code, problem.getDetail());
+            for (Waiter waiter : laterWaiters) {
+                if (problem.getRetryable()) waiter.call.fail(code, problem.getDetail());
+            }
+            if (!problem.getRetryable() && !laterWaiters.isEmpty()) lookUpRoute(name, laterWaiters);
+        });
+        var request = ShardRequest.newBuilder()
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name).setIsStaleAllowed(true));
+        callCatalog(lookUp, name, request, queue -> {
+            if (queue.isEmpty()) {
+                failNotFound(lookUp, name);
+                return;
+            }
+            waitersByName.remove(name);
+            QueueRoute route = toRoute(queue.get());
+            for (Waiter waiter : waiters) waiter.onRoute.accept(route);
+            for (Waiter waiter : laterWaiters) waiter.onRoute.accept(route);
+        });
+    }
+
+    private QueueRoute toRoute(QueueDescriptor queue) {
+        return QueueRoute.of(queue, context.layout.getShardCount());
+    }
+
+    private static boolean isEmpty(TaskCounts counts) {
+        return counts.toBuilder().clearCompleted().clearCancelled().build().equals(TaskCounts.getDefaultInstance());
+    }
+}

@@ -1,0 +1,32 @@
+package io.fenceq.core.gateway;
+
+import com.google.common.hash.Hashing;
+import io.fenceq.core.proto.QueueDescriptor;
+import java.nio.charset.StandardCharsets;
+
+/** The immutable fields of a queue, which say where its tasks are. */
+record QueueRoute(String name, long queueId, long groupId, int firstShard, int partitionCount, int shardCount) {
+    static QueueRoute of(QueueDescriptor queue, int shardCount) {
+        var group = queue.getGroup();
+        return new QueueRoute(
+                queue.getName(),
+                queue.getQueueId(),
+                group.getGroupId(),
+                group.getFirstShard(),
+                group.getPartitionCount(),
+                shardCount);
+    }
+
+    int getShard(int partition) {
+        return (firstShard + partition) % shardCount;
+    }
+
+    /** Returns the shard of an ordering key, or of the task key of a task without one. The hash must never change. */
+    int getShard(String key) {
+        if (partitionCount == 1) return firstShard;
+        long hash = Hashing.farmHashFingerprint64()
+                .hashBytes(key.getBytes(StandardCharsets.UTF_8))
+                .asLong();
+        return getShard((int) Long.remainderUnsigned(hash, partitionCount));
+    }
+}

@@ -1,0 +1,202 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.PeerConnector;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.membership.Membership;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.store.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the brokers that placement names as their shards' owners, and retries them across failures and
+ * hand-overs until their call's deadline. A wrong guess costs only time: the store fences a stale owner.
+ */
+final class Router {
+    private static final long MIN_RETRY_DELAY = MILLISECOND;
+    private static final long MAX_RETRY_DELAY = 50 * MILLISECOND;
+    private static final long RECONNECT_DELAY = 50 * MILLISECOND;
+    private static final long CHECK_INTERVAL = 100 * MILLISECOND;
+
+    /** The dispatch half of the gateway, which shares the links. */
+    interface Listener {
+        void onLinkOpened(OwnerLink link);
+
+        void onLinkClosed(OwnerLink link);
+
+        /** Receives the hand-outs and returned credits of a frame, before its responses. */
+        void onHandOuts(OwnerLink link, OwnerFrame frame);
+
+        /** Receives the rest of a frame, after its responses. */
+        void onAnnouncements(OwnerLink link, OwnerFrame frame);
+    }
+
+    /** A request that awaits its response or its next try. */
+    static final class Step {
+        final Call call;
+        final ShardRequest request;
+        private final Consumer<ShardResponse> onResponse;
+        private long retryDelayNanos = MIN_RETRY_DELAY;
+        private long retryNanos;
+
+        private Step(Call call, ShardRequest request, Consumer<ShardResponse> onResponse) {
+            this.call = call;
+            this.request = request;
+            this.onResponse = onResponse;
+        }
+    }
+
+    final Context context;
+    final Membership membership;
+    final FrameWriter.Outbox outbox;
+    final Listener listener;
+
+    private final PeerConnector peers;
+    private final Map<Long, OwnerLink> linksByIncarnation = new LinkedHashMap<>();
+    private final Map<Long, Long> reconnectNanosByIncarnation = new HashMap<>();
+    private final long[] highestTenureByShard;
+    private final Timers.Timer retryTimer;
+    private final Timers.Timer checkTimer;
+    private List<Step> delayedSteps = new ArrayList<>();
+    private long nextRequestId;
+    private long highestPeerViewVersion;
+
+    Router(Context context, Membership membership, PeerConnector peers, FrameWriter.Outbox outbox, Listener listener) {
+        this.context = context;
+        this.membership = membership;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.listener = listener;
+        highestTenureByShard = new long[context.layout.getShardCount()];
+        retryTimer = context.timers.create(() -> retrySteps(context.getNanos()));
+        checkTimer = context.timers.create(this::checkLinks);
+        checkTimer.scheduleWithin(CHECK_INTERVAL);
+        membership.addListener(previousView -> applyView());
+    }
+
+    /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
+    void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
+        sendStep(new Step(call, request.setId(nextRequestId++).build(), onResponse));
+    }
+
+    Collection<OwnerLink> getLinks() {
+        return linksByIncarnation.values();
+    }
+
+    /** Returns the link to {@code member}, or null if its last link failed a moment ago. */
+    @Nullable
+    OwnerLink openLink(Member member) {
+        OwnerLink link = linksByIncarnation.get(member.incarnation());
+        if (link != null) return link;
+        if (context.getNanos() < reconnectNanosByIncarnation.getOrDefault(member.incarnation(), 0L)) return null;
+        link = new OwnerLink(this, member, peers);
+        linksByIncarnation.put(member.incarnation(), link);
+        listener.onLinkOpened(link);
+        return link;
+    }
+
+    /** Records that a tenure of {@code shard} exists. Returns false if this gateway has heard from a later one. */
+    boolean observeTenure(int shard, long tenureEpoch) {
+        highestTenureByShard[shard] = Math.max(highestTenureByShard[shard], tenureEpoch);
+        return highestTenureByShard[shard] == tenureEpoch;
+    }
+
+    void observeViewVersion(long version) {
+        highestPeerViewVersion = Math.max(highestPeerViewVersion, version);
+    }
+
+    /** Returns whether this broker cannot reach the store although another broker can. */
+    boolean isIsolated() {
+        return highestPeerViewVersion > membership.getView().version() && !membership.isViewFresh();
+    }
+
+    void handleResponse(Step step, ShardResponse response) {
+        observeTenure(step.request.getShard(), response.getTenureEpoch());
+        switch (response.getRejection()) {
+            case NOT_OWNER -> delayStep(step);
+            case IN_DOUBT -> retryUncertainStep(step);
+            default -> {
+                if (response.getResponse().hasProblem()) step.call.reply(response.getResponse());
+                else if (!step.call.isAnswered()) step.onResponse.accept(response);
+            }
+        }
+    }
+
+    /** Every request but a repair is idempotent, so the gateway retries it on the client's behalf. */
+    void retryUncertainStep(Step step) {
+        step.call.isInDoubt = true;
+        if (step.request.getRequest().hasRepairTask()) failStep(step);
+        else delayStep(step);
+    }
+
+    void removeLink(OwnerLink link) {
+        linksByIncarnation.remove(link.incarnation);
+        if (membership.isMember(link.incarnation)) {
+            reconnectNanosByIncarnation.put(link.incarnation, context.getNanos() + RECONNECT_DELAY);
+        }
+        listener.onLinkClosed(link);
+    }
+
+    static void failStep(Step step) {
+        step.call.fail(ErrorCode.UNAVAILABLE, "no owner of shard " + step.request.getShard() + " answered in time");
+    }
+
+    private void sendStep(Step step) {
+        if (step.call.isAnswered()) return;
+        if (context.getNanos() >= step.call.deadlineNanos) {
+            failStep(step);
+            return;
+        }
+        Member owner = membership.getOwner(step.request.getShard());
+        OwnerLink link = owner == null ? null : openLink(owner);
+        if (link == null) delayStep(step);
+        else link.sendStep(step);
+    }
+
+    private void delayStep(Step step) {
+        // Rounded up to a whole millisecond, so that many steps share one pass over the list.
+        step.retryNanos = ((context.getNanos() + step.retryDelayNanos) / MILLISECOND + 1) * MILLISECOND;
+        step.retryDelayNanos = Math.min(2 * step.retryDelayNanos, MAX_RETRY_DELAY);
+        delayedSteps.add(step);
+        retryTimer.scheduleBy(step.retryNanos);
+    }
+
+    private void retrySteps(long dueNanos) {
+        List<Step> steps = delayedSteps;
+        delayedSteps = new ArrayList<>();
+        for (Step step : steps) {
+            if (step.retryNanos <= dueNanos) {
+                sendStep(step);
+            } else {
+                delayedSteps.add(step);
+                retryTimer.scheduleBy(step.retryNanos);
+            }
+        }
+    }
+
+    private void applyView() {
+        reconnectNanosByIncarnation.clear();
+        for (OwnerLink link : List.copyOf(getLinks())) {
+            if (!membership.isMember(link.incarnation) && link.incarnation != membership.getIncarnation()) link.close();
+        }
+        retrySteps(Long.MAX_VALUE);
+    }
+
+    private void checkLinks() {
+        for (OwnerLink link : List.copyOf(getLinks())) link.checkDeadlines();
+        checkTimer.scheduleWithin(CHECK_INTERVAL);
+    }
+}

@@ -1,0 +1,26 @@
+package io.fenceq.core.gateway;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Composes asynchronous steps. */
+final class Steps {
+    private Steps() {}
+
+    /** Starts {@code step} for each input, and passes the results on in input order if every step delivers one. */
+    static <I, R> void runAll(List<I> inputs, BiConsumer<I, Consumer<R>> step, Consumer<List<R>> onResults) {
+        List<R> results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
+        int[] remainingCount = {inputs.size()};
+        if (inputs.isEmpty()) onResults.accept(results);
+        for (int i = 0; i < inputs.size(); i++) {
+            int index = i;
+            step.accept(inputs.get(i), result -> {
+                results.set(index, result);
+                if (--remainingCount[0] == 0) onResults.accept(results);
+            });
+        }
+    }
+}

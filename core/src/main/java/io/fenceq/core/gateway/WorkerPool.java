@@ -1,0 +1,171 @@
+package io.fenceq.core.gateway;
+
+import io.fenceq.core.proto.Pull;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The sessions of one gateway that subscribe to the same queues, and the distribution of their credits over owners.
+ *
+ * <p>Credits go first to owners that have announced tasks. Spare credits follow the hand-outs: each one earns its owner
+ * standing credits, with which it leases the next task in the commit that enqueues it. A reserve stays here for
+ * announcements, and if it runs out, the standing credits are recalled.
+ */
+final class WorkerPool {
+    private static final int STANDING_CREDITS_PER_HAND_OUT = 2;
+
+    /** This pool's relation to one owner. */
+    static final class Supply {
+        final OwnerLink link;
+        final Set<OutstandingPull> recallablePulls = new LinkedHashSet<>();
+        int announcedTasks;
+        int earnedCredits;
+        int outstandingCredits;
+
+        Supply(OwnerLink link) {
+            this.link = link;
+        }
+    }
+
+    final long id;
+    final List<String> selectors;
+    int sessionCount;
+    long idleSinceNanos;
+    boolean isChanged;
+
+    private final WorkerPools pools;
+    private final Map<OwnerLink, Supply> suppliesByLink = new LinkedHashMap<>();
+    // Each is served round-robin.
+    private final Set<Supply> announcedSupplies = new LinkedHashSet<>();
+    private final Set<Supply> earningSupplies = new LinkedHashSet<>();
+    private final Set<Session> freeSessions = new LinkedHashSet<>();
+    private final Set<PollSession> activePolls = new LinkedHashSet<>();
+    private long freeStandingCredits;
+    private long outstandingCredits;
+
+    WorkerPool(WorkerPools pools, long id, List<String> selectors) {
+        this.pools = pools;
+        this.id = id;
+        this.selectors = selectors;
+    }
+
+    boolean hasAnnouncedTasks() {
+        return !announcedSupplies.isEmpty();
+    }
+
+    boolean isUnused() {
+        return sessionCount == 0 && outstandingCredits == 0;
+    }
+
+    /** Changes the free credits of {@code session} by {@code delta}. */
+    void addCredits(Session session, int delta) {
+        session.freeCredits += delta;
+        if (session.canStand()) freeStandingCredits += delta;
+        if (session.freeCredits == 0) freeSessions.remove(session);
+        else freeSessions.add(session);
+        if (delta > 0) pools.markChanged(this);
+    }
+
+    /** Calls {@link PollSession#checkFinished} after each distribution of credits, until the poll is removed. */
+    void watchPoll(PollSession poll) {
+        activePolls.add(poll);
+    }
+
+    void unwatchPoll(PollSession poll) {
+        activePolls.remove(poll);
+    }
+
+    void setAnnouncedTasks(OwnerLink link, int taskCount) {
+        Supply supply = suppliesByLink.computeIfAbsent(link, Supply::new);
+        supply.announcedTasks = taskCount;
+        if (taskCount > 0) announcedSupplies.add(supply);
+        else announcedSupplies.remove(supply);
+        pools.markChanged(this);
+    }
+
+    /** Accounts for {@code credits} of {@code pull} that the owner has answered. Returns whether the pull has ended. */
+    boolean settleCredits(OutstandingPull pull, int credits, boolean isHandOut) {
+        Supply supply = pull.supply;
+        pull.credits -= credits;
+        supply.outstandingCredits -= credits;
+        outstandingCredits -= credits;
+        if (isHandOut && pull.session.canStand()) {
+            supply.earnedCredits += STANDING_CREDITS_PER_HAND_OUT;
+            earningSupplies.add(supply);
+            pools.markChanged(this);
+        }
+        if (pull.credits > 0) return false;
+        supply.link.pullsById.remove(pull.id);
+        supply.recallablePulls.remove(pull);
+        pull.session.pulls.remove(pull);
+        return true;
+    }
+
+    void removeLink(OwnerLink link) {
+        Supply supply = suppliesByLink.remove(link);
+        if (supply == null) return;
+        announcedSupplies.remove(supply);
+        earningSupplies.remove(supply);
+        pools.markChanged(this);
+    }
+
+    void distributeCredits() {
+        while (!announcedSupplies.isEmpty() && !freeSessions.isEmpty()) {
+            Supply supply = announcedSupplies.iterator().next();
+            announcedSupplies.remove(supply);
+            Session session = freeSessions.iterator().next();
+            int fairShare = Math.max(1, session.freeCredits / (announcedSupplies.size() + 1));
+            supply.announcedTasks -= sendPull(session, supply, Math.min(supply.announcedTasks, fairShare));
+            if (supply.announcedTasks > 0) announcedSupplies.add(supply);
+        }
+        if (announcedSupplies.isEmpty()) leaveStandingCredits();
+        else recallStandingCredits();
+        for (Supply supply : earningSupplies) supply.earnedCredits = 0;
+        earningSupplies.clear();
+        if (!activePolls.isEmpty()) List.copyOf(activePolls).forEach(PollSession::checkFinished);
+    }
+
+    /** An owner gets standing credits only while it has fewer than remain here, so the reserve is never used up. */
+    private void leaveStandingCredits() {
+        for (Supply supply : earningSupplies) {
+            long credits = Math.min(supply.earnedCredits, (freeStandingCredits - supply.outstandingCredits) / 2);
+            while (credits > 0) {
+                Session session = freeSessions.stream()
+                        .filter(Session::canStand)
+                        .findFirst()
+                        .orElseThrow();
+                credits -= sendPull(session, supply, (int) credits);
+            }
+        }
+    }
+
+    private void recallStandingCredits() {
+        for (Supply supply : suppliesByLink.values()) {
+            if (supply.announcedTasks > 0) continue;
+            while (!supply.recallablePulls.isEmpty())
+                supply.recallablePulls.iterator().next().recall();
+        }
+    }
+
+    private int sendPull(Session session, Supply supply, int requestedCredits) {
+        Pull.Builder request = session.preparePull(requestedCredits);
+        if (freeSessions.remove(session)) freeSessions.add(session);
+        var pull =
+                new OutstandingPull(pools.createId(), session, supply, request.getCredits(), pools.context.getNanos());
+        session.pulls.add(pull);
+        supply.link.pullsById.put(pull.id, pull);
+        if (session.canStand()) supply.recallablePulls.add(pull);
+        supply.outstandingCredits += pull.credits;
+        outstandingCredits += pull.credits;
+        supply.link
+                .append()
+                .addPulls(request.setPullId(pull.id)
+                        .setPoolId(id)
+                        .setSessionId(session.id)
+                        .setIsStanding(session.canStand()));
+        return pull.credits;
+    }
+}

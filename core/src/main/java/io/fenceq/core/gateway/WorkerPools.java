@@ -1,0 +1,188 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.PeerConnector;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.membership.Membership;
+import io.fenceq.core.proto.Announcement;
+import io.fenceq.core.proto.CreditReturn;
+import io.fenceq.core.proto.HandOut;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.PoolSubscription;
+import io.fenceq.core.proto.SessionNotice;
+import io.fenceq.store.Member;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The dispatch half of a gateway: its sessions and pools, and their traffic with every owner. */
+final class WorkerPools implements Router.Listener {
+    /** An unused pool stays subscribed this long, so that successive polls share one subscription. */
+    private static final long POOL_LINGER = 10 * SECOND;
+
+    private static final long MAINTENANCE_INTERVAL = 100 * MILLISECOND;
+
+    final Context context;
+    final Router router;
+
+    private final Map<List<String>, WorkerPool> poolsBySelectors = new HashMap<>();
+    private final Map<Long, WorkerPool> poolsById = new LinkedHashMap<>();
+    private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
+    private final ArrayDeque<WorkerPool> changedPools = new ArrayDeque<>();
+    private final Timers.Timer maintenanceTimer;
+    private long nextId;
+
+    WorkerPools(Context context, Membership membership, PeerConnector peers, FrameWriter.Outbox outbox) {
+        this.context = context;
+        router = new Router(context, membership, peers, outbox, this);
+        maintenanceTimer = context.timers.create(this::maintainPools);
+        membership.addListener(previousView -> connectToOwners());
+    }
+
+    long createId() {
+        return nextId++;
+    }
+
+    /** Returns the pool of {@code selectors}, with one more session. Call {@link #leavePool} when the session ends. */
+    WorkerPool joinPool(List<String> selectors) {
+        List<String> key = selectors.stream().distinct().sorted().toList();
+        WorkerPool pool = poolsBySelectors.get(key);
+        if (pool == null) {
+            pool = new WorkerPool(this, createId(), key);
+            poolsBySelectors.put(key, pool);
+            poolsById.put(pool.id, pool);
+            for (OwnerLink link : router.getLinks()) subscribe(link, pool);
+            connectToOwners();
+            maintenanceTimer.scheduleWithin(MAINTENANCE_INTERVAL);
+        }
+        pool.sessionCount++;
+        return pool;
+    }
+
+    void leavePool(WorkerPool pool) {
+        pool.sessionCount--;
+        pool.idleSinceNanos = context.getNanos();
+    }
+
+    /** Makes {@code session} receive its notices. */
+    void addSession(Session session) {
+        sessionsById.put(session.id, session);
+    }
+
+    void removeSession(Session session) {
+        sessionsById.remove(session.id, session);
+    }
+
+    @Nullable
+    Session findSession(long sessionId) {
+        return sessionsById.get(sessionId);
+    }
+
+    /** Asks every owner for notices of the session's leases. */
+    void reportInterruption(long sessionId, boolean isResumedHere) {
+        for (OwnerLink link : router.getLinks()) {
+            link.append().addInterruptedSessionIds(sessionId);
+            if (isResumedHere) link.append().addResumedSessionIds(sessionId);
+        }
+    }
+
+    void markChanged(WorkerPool pool) {
+        if (pool.isChanged) return;
+        pool.isChanged = true;
+        changedPools.add(pool);
+    }
+
+    void distributeCredits() {
+        for (WorkerPool pool; (pool = changedPools.poll()) != null; ) {
+            pool.isChanged = false;
+            pool.distributeCredits();
+        }
+    }
+
+    @Override
+    public void onLinkOpened(OwnerLink link) {
+        for (WorkerPool pool : poolsById.values()) subscribe(link, pool);
+        // The notices that the owner sent while there was no link are lost.
+        for (long sessionId : sessionsById.keySet()) link.append().addInterruptedSessionIds(sessionId);
+    }
+
+    @Override
+    public void onLinkClosed(OwnerLink link) {
+        for (OutstandingPull pull : List.copyOf(link.pullsById.values())) returnCredits(pull, pull.credits, true);
+        for (WorkerPool pool : poolsById.values()) pool.removeLink(link);
+        link.pollsByProbeId.values().forEach(PollSession::onProbeAnswered);
+    }
+
+    @Override
+    public void onHandOuts(OwnerLink link, OwnerFrame frame) {
+        for (HandOut handOut : frame.getHandOutsList()) {
+            OutstandingPull pull = requireNonNull(link.pullsById.get(handOut.getPullId()));
+            if (!router.observeTenure(handOut.getShard(), handOut.getTenureEpoch())) {
+                // The worker may have claimed this attempt from the later owner, finished it and forgotten it.
+                returnCredits(pull, 1, true);
+                reportInterruption(pull.session.id, false);
+                continue;
+            }
+            boolean hasEnded = pull.session.pool.settleCredits(pull, 1, true);
+            pull.session.onHandOut(handOut, Math.min(pull.sentNanos + handOut.getWaitedNanos(), context.getNanos()));
+            if (hasEnded) pull.session.onPullEnded();
+        }
+        for (CreditReturn refund : frame.getCreditReturnsList()) {
+            returnCredits(
+                    requireNonNull(link.pullsById.get(refund.getPullId())), refund.getCredits(), refund.getIsInDoubt());
+        }
+    }
+
+    @Override
+    public void onAnnouncements(OwnerLink link, OwnerFrame frame) {
+        for (SessionNotice notice : frame.getNoticesList()) {
+            router.observeTenure(notice.getShard(), notice.getTenureEpoch());
+            Session session = sessionsById.get(notice.getSessionId());
+            if (session != null) session.onLeaseNotice(notice);
+        }
+        for (Announcement announcement : frame.getAnnouncementsList()) {
+            WorkerPool pool = poolsById.get(announcement.getPoolId());
+            if (pool != null) pool.setAnnouncedTasks(link, announcement.getTaskCount());
+        }
+        for (long probeId : frame.getAnsweredProbeIdsList()) {
+            requireNonNull(link.pollsByProbeId.remove(probeId)).onProbeAnswered();
+        }
+    }
+
+    private static void returnCredits(OutstandingPull pull, int credits, boolean isInDoubt) {
+        boolean hasEnded = pull.session.pool.settleCredits(pull, credits, false);
+        pull.session.onCreditsReturned(credits, isInDoubt);
+        if (hasEnded) pull.session.onPullEnded();
+    }
+
+    private static void subscribe(OwnerLink link, WorkerPool pool) {
+        link.append()
+                .addSubscriptions(
+                        PoolSubscription.newBuilder().setPoolId(pool.id).addAllSelectors(pool.selectors));
+    }
+
+    private void connectToOwners() {
+        if (poolsById.isEmpty()) return;
+        for (Member member : router.membership.getView().members()) router.openLink(member);
+    }
+
+    private void maintainPools() {
+        long nowNanos = context.getNanos();
+        for (WorkerPool pool : List.copyOf(poolsById.values())) {
+            if (!pool.isUnused() || nowNanos - pool.idleSinceNanos < POOL_LINGER) continue;
+            poolsById.remove(pool.id);
+            poolsBySelectors.remove(pool.selectors);
+            for (OwnerLink link : router.getLinks()) link.append().addClosedPoolIds(pool.id);
+        }
+        connectToOwners();
+        if (!poolsById.isEmpty()) maintenanceTimer.scheduleWithin(MAINTENANCE_INTERVAL);
+    }
+}

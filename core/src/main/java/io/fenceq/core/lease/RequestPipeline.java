@@ -1,0 +1,183 @@
+package io.fenceq.core.lease;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Batches the operations of many shards into requests to one store group, and reports a request as overdue long before
+ * the store's own timeout.
+ *
+ * <p>A request is overdue after twice the median latency, or once a later request has overtaken it. A deadline based on
+ * a high percentile would feed back on itself, because retried requests form that percentile. Exponential backoff and a
+ * retry budget keep a slow store from being flooded.
+ */
+final class RequestPipeline<O, R> {
+    private static final long MAX_BACKOFF = 250 * MILLISECOND;
+    private static final long DEADLINE_WITHOUT_BUDGET = 100 * MILLISECOND;
+    private static final long NANOS_PER_BYTE = 10;
+    private static final double RETRIES_PER_SUCCESS = 0.5;
+    private static final double MAX_RETRY_BUDGET = 16;
+
+    /**
+     * What distinguishes reads from writes.
+     *
+     * @param indefiniteResult the result that says nothing about its operation
+     * @param isAnsweredInOrder whether the store normally answers requests in the order in which they were sent
+     */
+    record Kind(
+            Class<?> indefiniteResult,
+            long minDeadlineNanos,
+            boolean isAnsweredInOrder,
+            Counter requestCounter,
+            Counter timeoutCounter) {}
+
+    /** A shard with operations to send. They are collected when a request leaves, so they batch until then. */
+    abstract static class Source<O, R> {
+        private boolean isQueued;
+
+        /** Adds operations, at least one if it has any, until the request is full. Returns whether more remain. */
+        abstract boolean collectOperations(Request<O, R> request);
+    }
+
+    interface ResultHandler<R> {
+        /** Receives a definite result, possibly after {@link #onOverdue}. */
+        void onResult(R result);
+
+        /** Called at most once, and for every operation that has no definite result by its deadline. */
+        void onOverdue();
+    }
+
+    static final class Request<O, R> {
+        private final List<O> operations = new ArrayList<>();
+        private final List<ResultHandler<R>> handlers = new ArrayList<>();
+        private final int maxBytes;
+        private long byteCount;
+        private long sentNanos;
+        private long deadlineNanos;
+        private List<R> results = List.of();
+
+        private Request(int maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        void add(O operation, long bytes, ResultHandler<R> handler) {
+            operations.add(operation);
+            handlers.add(handler);
+            byteCount += bytes;
+        }
+
+        boolean isFull() {
+            return !operations.isEmpty() && byteCount >= maxBytes;
+        }
+    }
+
+    private final Context context;
+    private final BiConsumer<List<O>, Consumer<List<R>>> sender;
+    private final Kind kind;
+    private final Timers.Timer deadlineTimer;
+    private final ArrayDeque<Source<O, R>> sources = new ArrayDeque<>();
+    // Requests that are neither answered nor overdue, oldest first.
+    private final List<Request<O, R>> inFlight = new ArrayList<>();
+    private double medianNanos = 10 * MILLISECOND;
+    private double retryBudget = MAX_RETRY_BUDGET;
+    private int consecutiveOverdueCount;
+
+    RequestPipeline(Context context, BiConsumer<List<O>, Consumer<List<R>>> sender, Kind kind) {
+        this.context = context;
+        this.sender = sender;
+        this.kind = kind;
+        deadlineTimer = context.timers.create(this::expireRequests);
+    }
+
+    void schedule(Source<O, R> source) {
+        if (source.isQueued) return;
+        source.isQueued = true;
+        sources.add(source);
+    }
+
+    void flush() {
+        while (!sources.isEmpty() && inFlight.size() < context.options.maxRequestsInFlight()) {
+            var request = new Request<O, R>(context.options.maxBatchBytes());
+            while (!sources.isEmpty() && !request.isFull()) {
+                Source<O, R> source = sources.remove();
+                source.isQueued = source.collectOperations(request);
+                if (source.isQueued) sources.add(source);
+            }
+            if (!request.operations.isEmpty()) send(request);
+        }
+    }
+
+    private void send(Request<O, R> request) {
+        long baseNanos = Math.max(kind.minDeadlineNanos(), 2 * (long) medianNanos) + request.byteCount * NANOS_PER_BYTE;
+        long backoffNanos = Math.min(baseNanos << Math.min(consecutiveOverdueCount, 8), MAX_BACKOFF);
+        request.sentNanos = context.getNanos();
+        request.deadlineNanos = request.sentNanos + Math.max(baseNanos, backoffNanos);
+        inFlight.add(request);
+        deadlineTimer.scheduleBy(request.deadlineNanos);
+        context.metrics.increment(kind.requestCounter());
+        sender.accept(request.operations, results -> handleResults(request, results));
+    }
+
+    private void handleResults(Request<O, R> request, List<R> results) {
+        checkState(
+                results.size() == request.operations.size(),
+                "the store returned %s results for %s operations",
+                results.size(),
+                request.operations.size());
+        request.results = results;
+        boolean isDefinite = true;
+        for (int i = 0; i < results.size(); i++) {
+            if (kind.indefiniteResult().isInstance(results.get(i))) isDefinite = false;
+            else request.handlers.get(i).onResult(results.get(i));
+        }
+        // An indefinite request stays in flight until its deadline, so a store that fails at once is retried with
+        // backoff.
+        if (isDefinite) recordSuccess(request);
+        else context.metrics.increment(kind.timeoutCounter());
+    }
+
+    private void recordSuccess(Request<O, R> request) {
+        long latencyNanos = context.getNanos() - request.sentNanos;
+        // Equal steps up and down converge on the median. A larger step follows a sudden slowdown.
+        medianNanos *= latencyNanos > 16 * medianNanos ? 1.25 : latencyNanos > medianNanos ? 1.05 : 1 / 1.05;
+        medianNanos = Math.max(medianNanos, kind.minDeadlineNanos() / 8.0);
+        retryBudget = Math.min(MAX_RETRY_BUDGET, retryBudget + RETRIES_PER_SUCCESS);
+        int index = inFlight.indexOf(request);
+        if (index >= 0) inFlight.remove(index);
+        for (; kind.isAnsweredInOrder() && index > 0 && retryBudget >= 1; index--) markOverdue(inFlight.get(0));
+        consecutiveOverdueCount = 0;
+        deadlineTimer.cancel();
+        for (Request<O, R> other : inFlight) deadlineTimer.scheduleBy(other.deadlineNanos);
+    }
+
+    private void expireRequests() {
+        long nowNanos = context.getNanos();
+        for (Request<O, R> request : List.copyOf(inFlight)) {
+            if (request.deadlineNanos <= nowNanos && retryBudget < 1) {
+                request.deadlineNanos = Math.max(request.deadlineNanos, request.sentNanos + DEADLINE_WITHOUT_BUDGET);
+            }
+            if (request.deadlineNanos <= nowNanos) markOverdue(request);
+            else deadlineTimer.scheduleBy(request.deadlineNanos);
+        }
+    }
+
+    private void markOverdue(Request<O, R> request) {
+        inFlight.remove(request);
+        retryBudget = Math.max(0, retryBudget - 1);
+        consecutiveOverdueCount++;
+        for (int i = 0; i < request.handlers.size(); i++) {
+            if (request.results.isEmpty() || kind.indefiniteResult().isInstance(request.results.get(i))) {
+                request.handlers.get(i).onOverdue();
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.fenceq.core.lease;
+
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a tenure's shard. A read sees at least every commit that was confirmed when it was issued, and is retried until
+ * it succeeds. Its callback runs once, or never if the tenure is fenced or the reader closed.
+ */
+public final class ShardReader extends RequestPipeline.Source<ReadOperation, ReadResult> {
+    private static final int MAX_BYTES_PER_READ = 1 << 20;
+
+    public interface ValueCallback {
+        void onValue(byte @Nullable [] value);
+    }
+
+    private final Tenure tenure;
+    private final RequestPipeline<ReadOperation, ReadResult> pipeline;
+    private final ArrayDeque<Read> unsent = new ArrayDeque<>();
+    private @Nullable KeyRead openKeyRead;
+    private boolean isClosed;
+
+    public ShardReader(StorePipelines pipelines, Tenure tenure) {
+        this.tenure = tenure;
+        pipeline = pipelines.getReadPipeline(tenure.getShard());
+    }
+
+    /** Reads one row, in one operation with the other keys that are requested before the next store request. */
+    public void readRow(byte[] key, int expectedBytes, ValueCallback callback) {
+        KeyRead read = openKeyRead;
+        if (read == null || read.expectedBytes >= MAX_BYTES_PER_READ) {
+            read = new KeyRead();
+            openKeyRead = read;
+            enqueue(read);
+        }
+        read.keys.add(key);
+        read.callbacks.add(callback);
+        read.expectedBytes += expectedBytes;
+    }
+
+    public void scanRows(byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
+        var read = new Read() {
+            @Override
+            ReadOperation createOperation(int shard, long tenureEpoch, long minSequence) {
+                return new ReadOperation.Scan(
+                        shard, tenureEpoch, minSequence, fromKey, toKey, maxRows, MAX_BYTES_PER_READ);
+            }
+
+            @Override
+            void deliverResult(ReadResult result) {
+                callback.accept((ReadResult.Rows) result);
+            }
+        };
+        read.expectedBytes = Math.min(MAX_BYTES_PER_READ, 128L * maxRows);
+        enqueue(read);
+    }
+
+    public void close() {
+        isClosed = true;
+        unsent.clear();
+    }
+
+    @Override
+    boolean collectOperations(RequestPipeline.Request<ReadOperation, ReadResult> request) {
+        openKeyRead = null;
+        while (!isClosed && !unsent.isEmpty()) {
+            if (request.isFull()) return true;
+            Read read = unsent.remove();
+            if (read.isAnswered) continue;
+            request.add(
+                    read.createOperation(tenure.getShard(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
+                    read.expectedBytes,
+                    read);
+        }
+        return false;
+    }
+
+    private void enqueue(Read read) {
+        unsent.add(read);
+        pipeline.schedule(this);
+    }
+
+    private abstract class Read implements RequestPipeline.ResultHandler<ReadResult> {
+        long expectedBytes;
+        boolean isAnswered;
+
+        abstract ReadOperation createOperation(int shard, long tenureEpoch, long minSequence);
+
+        abstract void deliverResult(ReadResult result);
+
+        @Override
+        public void onResult(ReadResult result) {
+            if (result instanceof ReadResult.Fenced) {
+                tenure.fence();
+            } else if (!isAnswered && !isClosed) {
+                isAnswered = true;
+                deliverResult(result);
+            }
+        }
+
+        @Override
+        public void onOverdue() {
+            if (!isAnswered && !isClosed) enqueue(this);
+        }
+    }
+
+    private final class KeyRead extends Read {
+        final List<byte[]> keys = new ArrayList<>();
+        final List<ValueCallback> callbacks = new ArrayList<>();
+
+        @Override
+        ReadOperation createOperation(int shard, long tenureEpoch, long minSequence) {
+            return new ReadOperation.Get(shard, tenureEpoch, minSequence, keys);
+        }
+
+        @Override
+        void deliverResult(ReadResult result) {
+            var values = ((ReadResult.Values) result).values();
+            for (int i = 0; i < callbacks.size() && !isClosed; i++)
+                callbacks.get(i).onValue(values.get(i));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.fenceq.core.lease;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.common.Context;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One write pipeline and one read pipeline per store group. */
+public final class StorePipelines {
+    private static final long MIN_WRITE_DEADLINE = 2 * MILLISECOND;
+    // Read latency has two modes, cache and disk, so twice the median would often be premature.
+    private static final long MIN_READ_DEADLINE = 25 * MILLISECOND;
+
+    /** The buffer in which every shard encodes its commits. */
+    final Mutations.Builder mutations = new Mutations.Builder();
+
+    private final Store store;
+    private final List<RequestPipeline<WriteOperation, WriteResult>> writes = new ArrayList<>();
+    private final List<RequestPipeline<ReadOperation, ReadResult>> reads = new ArrayList<>();
+
+    public StorePipelines(Context context, Store store) {
+        this.store = store;
+        for (int index = 0; index < context.layout.groupCount(); index++) {
+            int group = index;
+            writes.add(new RequestPipeline<>(
+                    context,
+                    (operations, callback) -> store.write(group, operations, callback),
+                    new RequestPipeline.Kind(
+                            WriteResult.Unknown.class,
+                            MIN_WRITE_DEADLINE,
+                            true,
+                            Counter.STORE_WRITES,
+                            Counter.STORE_WRITE_TIMEOUTS)));
+            reads.add(new RequestPipeline<>(
+                    context,
+                    (operations, callback) -> store.read(group, operations, callback),
+                    new RequestPipeline.Kind(
+                            ReadResult.Unavailable.class,
+                            MIN_READ_DEADLINE,
+                            false,
+                            Counter.STORE_READS,
+                            Counter.STORE_READ_TIMEOUTS)));
+        }
+    }
+
+    public void flush() {
+        for (int group = 0; group < writes.size(); group++) {
+            reads.get(group).flush();
+            writes.get(group).flush();
+        }
+    }
+
+    public boolean isSpaceLow(int shard) {
+        return store.isSpaceLow(store.getLayout().getGroup(shard));
+    }
+
+    RequestPipeline<WriteOperation, WriteResult> getWritePipeline(int shard) {
+        return writes.get(store.getLayout().getGroup(shard));
+    }
+
+    RequestPipeline<ReadOperation, ReadResult> getReadPipeline(int shard) {
+        return reads.get(store.getLayout().getGroup(shard));
+    }
+}

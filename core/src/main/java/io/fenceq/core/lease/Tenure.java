@@ -1,0 +1,287 @@
+package io.fenceq.core.lease;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.common.Context;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteOperation.Commit;
+import io.fenceq.store.WriteResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One broker's uninterrupted ownership of one shard: its epochs, task IDs, shard time and pipelined commits.
+ *
+ * <p>The owner decides requests in memory and collects their effects in the open batch. Batches have consecutive
+ * sequences and the store applies them only in order, so the committed state is always a prefix of the decided state.
+ * Nothing is rolled back: an uncertain batch is resent unchanged under the next epoch, which fences every copy that is
+ * still in flight. A tenure ends when another owner fences it, and never resumes.
+ */
+public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteResult> {
+    private static final int ID_OFFSET_BITS = 20;
+    private static final int COMMIT_OVERHEAD_BYTES = 48;
+
+    /** The state that this tenure commits. */
+    public interface Listener {
+        /** Writes every row change since the last call. */
+        void encodeChanges(Mutations.Builder mutations);
+
+        /** Called once, before the unconfirmed callbacks are abandoned. */
+        void onFenced();
+    }
+
+    public interface CommitCallback {
+        void onCommitted();
+
+        /** The tenure ended first. If {@code wasSent}, the batch may have been committed. */
+        default void onAbandoned(boolean wasSent) {}
+    }
+
+    private static final class Batch {
+        final long sequence;
+        final List<CommitCallback> callbacks = new ArrayList<>();
+        long estimatedBytes;
+        boolean isNeeded;
+        boolean hasCompletion;
+        boolean wasSent;
+        long shardTimeMillis;
+        Mutations mutations = Mutations.EMPTY;
+
+        Batch(long sequence) {
+            this.sequence = sequence;
+        }
+    }
+
+    private final Context context;
+    private final StorePipelines pipelines;
+    private final RequestPipeline<WriteOperation, WriteResult> pipeline;
+    private final Listener listener;
+    private final int shard;
+    private final long owner;
+    private final long tenureEpoch;
+    private final long shardTimeOffsetNanos;
+
+    // Invariant: the sequences of sent, then unsent, then open are consecutive from confirmedSequence + 1.
+    private final ArrayDeque<Batch> sent = new ArrayDeque<>();
+    private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
+    private Batch open;
+    private long confirmedSequence;
+
+    // Invariant: tenureEpoch <= resendEpoch <= epoch, and every allocated ID has an epoch of at most epoch.
+    private long epoch;
+    private long resendEpoch;
+    private int nextIdOffset;
+    private long lastSealNanos;
+    private boolean isFenced;
+
+    public Tenure(Context context, StorePipelines pipelines, int shard, LeaseRecord lease, Listener listener) {
+        this.context = context;
+        this.pipelines = pipelines;
+        this.listener = listener;
+        this.shard = shard;
+        pipeline = pipelines.getWritePipeline(shard);
+        owner = lease.owner();
+        tenureEpoch = lease.tenureEpoch();
+        epoch = lease.epoch();
+        resendEpoch = epoch;
+        confirmedSequence = lease.lastSequence();
+        open = new Batch(confirmedSequence + 1);
+        lastSealNanos = context.getNanos();
+        shardTimeOffsetNanos = lease.shardTimeMillis() * MILLISECOND - lastSealNanos;
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public long getTenureEpoch() {
+        return tenureEpoch;
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public long getConfirmedSequence() {
+        return confirmedSequence;
+    }
+
+    /** Returns the sequence with which a change that is decided now will commit. */
+    public long getOpenSequence() {
+        return open.sequence;
+    }
+
+    public long getLastSealNanos() {
+        return lastSealNanos;
+    }
+
+    public boolean isFenced() {
+        return isFenced;
+    }
+
+    /**
+     * Returns shard time, which continues from the last commit of the previous owner. It stands still while the shard
+     * has no owner, so a deadline can pass late but never early.
+     */
+    public long getShardTimeMillis() {
+        return (context.getNanos() + shardTimeOffsetNanos) / MILLISECOND;
+    }
+
+    /** Returns the {@link Context#getNanos} at which shard time reaches {@code shardTimeMillis}. */
+    public long toBrokerNanos(long shardTimeMillis) {
+        return shardTimeMillis * MILLISECOND - shardTimeOffsetNanos;
+    }
+
+    /** Returns an ID above every ID that any owner has committed, or can still commit, before the open batch. */
+    public long allocateTaskId() {
+        if (nextIdOffset == context.options.idBlockSize()) advanceEpoch();
+        return epoch << ID_OFFSET_BITS | nextIdOffset++;
+    }
+
+    /** Calls {@code callback} once everything decided so far is committed by a commit that has not been sent yet. */
+    public void afterCommit(CommitCallback callback) {
+        if (isFenced) {
+            callback.onAbandoned(false);
+            return;
+        }
+        open.callbacks.add(callback);
+        requestCommit(0);
+    }
+
+    /** Makes the open batch commit, with about {@code bytes} more of changes. */
+    public void requestCommit(int bytes) {
+        open.estimatedBytes += bytes;
+        open.isNeeded = true;
+        pipeline.schedule(this);
+    }
+
+    public void recordCompletion() {
+        open.hasCompletion = true;
+    }
+
+    /** Commits under a new epoch, which saves shard time and reveals whether another owner has taken the shard. */
+    public void renewLease() {
+        if (open.isNeeded || !sent.isEmpty() || !unsent.isEmpty()) return;
+        advanceEpoch();
+        requestCommit(0);
+    }
+
+    /** Bounds the size of a commit. The caller is between two atomic changes. */
+    public void sealBatchIfFull() {
+        if (open.estimatedBytes >= context.options.maxBatchBytes()) sealBatch();
+    }
+
+    @Override
+    boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
+        while (!isFenced && (!unsent.isEmpty() || open.isNeeded)) {
+            if (request.isFull()) return true;
+            if (unsent.isEmpty()) sealBatch();
+            Batch batch = unsent.remove();
+            batch.wasSent = true;
+            sent.add(batch);
+            request.add(
+                    new Commit(shard, owner, epoch, batch.sequence, batch.shardTimeMillis, batch.mutations),
+                    COMMIT_OVERHEAD_BYTES + (long) batch.mutations.getEncoded().length,
+                    new CommitAttempt(batch));
+        }
+        return false;
+    }
+
+    /** Ends the tenure. Requests in batches that were sent have an unknown outcome. */
+    void fence() {
+        if (isFenced) return;
+        isFenced = true;
+        listener.onFenced();
+        sent.addAll(unsent);
+        unsent.clear();
+        sent.add(open);
+        for (Batch batch; (batch = sent.poll()) != null; ) {
+            for (CommitCallback callback : batch.callbacks) callback.onAbandoned(batch.wasSent);
+        }
+    }
+
+    /** Stops the broker if the store reports less than it had confirmed before the request was sent. */
+    void checkNoDataLoss(long storedSequence, long confirmedBeforeSend) {
+        checkState(
+                storedSequence >= confirmedBeforeSend,
+                "the store lost data: shard=%s, lastSequence=%s, confirmedSequence=%s",
+                shard,
+                storedSequence,
+                confirmedBeforeSend);
+    }
+
+    private void sealBatch() {
+        listener.encodeChanges(pipelines.mutations);
+        open.mutations = pipelines.mutations.build();
+        open.shardTimeMillis = getShardTimeMillis();
+        lastSealNanos = context.getNanos();
+        unsent.add(open);
+        open = new Batch(open.sequence + 1);
+    }
+
+    private void advanceEpoch() {
+        epoch++;
+        nextIdOffset = 0;
+    }
+
+    private void confirmThrough(long sequence) {
+        checkState(sequence < open.sequence, "unknown commit in the store: shard=%s, sequence=%s", shard, sequence);
+        while (confirmedSequence < sequence) {
+            Batch batch = sent.isEmpty() ? unsent.remove() : sent.remove();
+            confirmedSequence = batch.sequence;
+            for (CommitCallback callback : batch.callbacks) callback.onCommitted();
+        }
+    }
+
+    private void resendUnconfirmedBatches() {
+        context.metrics.increment(Counter.UNCERTAIN_WRITES);
+        advanceEpoch();
+        resendEpoch = epoch;
+        while (!sent.isEmpty()) unsent.addFirst(sent.removeLast());
+        pipeline.schedule(this);
+    }
+
+    /** One transmission of one batch. */
+    private final class CommitAttempt implements RequestPipeline.ResultHandler<WriteResult> {
+        private final long sequence;
+        private final boolean hasCompletion;
+        private final long sentEpoch = epoch;
+        private final long confirmedBeforeSend = confirmedSequence;
+
+        CommitAttempt(Batch batch) {
+            sequence = batch.sequence;
+            hasCompletion = batch.hasCompletion;
+        }
+
+        @Override
+        public void onResult(WriteResult result) {
+            if (result instanceof WriteResult.Fenced fenced) {
+                checkNoDataLoss(fenced.lease().lastSequence(), confirmedBeforeSend);
+                // With the same owner, this tenure's own higher epoch rejected the commit.
+                if (fenced.lease().owner() != owner) {
+                    context.metrics.increment(Counter.FENCED_COMMITS);
+                    if (hasCompletion) context.metrics.increment(Counter.FENCED_COMPLETIONS);
+                    fence();
+                }
+            } else if (!isFenced) {
+                long storedSequence = result instanceof WriteResult.SequenceGap gap
+                        ? gap.lastSequence()
+                        : ((WriteResult.Committed) result).lastSequence();
+                checkNoDataLoss(storedSequence, confirmedBeforeSend);
+                confirmThrough(storedSequence);
+            }
+            onOverdue();
+        }
+
+        @Override
+        public void onOverdue() {
+            boolean wasResent = sentEpoch < resendEpoch;
+            if (!isFenced && sequence > confirmedSequence && !wasResent) resendUnconfirmedBatches();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.fenceq.core.membership;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
+import io.fenceq.store.Store;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This broker's heartbeats, its view of the live brokers, and the placement that follows from that view. */
+public final class Membership {
+    private static final long HEARTBEAT_INTERVAL = 200 * MILLISECOND;
+    private static final long MAX_VIEW_AGE = 1_500 * MILLISECOND;
+
+    private final Context context;
+    private final Store store;
+    private final Timers.Timer heartbeatTimer;
+    private final List<Consumer<MembershipView>> listeners = new ArrayList<>();
+    private final Map<Long, Member> membersByIncarnation = new HashMap<>();
+    private Member self;
+    private MembershipView view = new MembershipView(0, List.of());
+    private Member[] ownersByShard = new Member[0];
+    private long freshUntilNanos;
+
+    public Membership(Context context, Store store, Member self) {
+        this.context = context;
+        this.store = store;
+        this.self = self;
+        heartbeatTimer = context.timers.create(this::sendHeartbeat);
+        heartbeatTimer.scheduleWithin(0);
+        store.setViewListener(this::adoptView);
+    }
+
+    /** Calls {@code listener} after each change of the view, with the previous view. */
+    public void addListener(Consumer<MembershipView> listener) {
+        listeners.add(listener);
+    }
+
+    public MembershipView getView() {
+        return view;
+    }
+
+    public long getIncarnation() {
+        return self.incarnation();
+    }
+
+    public boolean isMember(long incarnation) {
+        return membersByIncarnation.containsKey(incarnation);
+    }
+
+    /** Returns the broker to which placement assigns {@code shard}, or null if the view is empty. */
+    public @Nullable Member getOwner(int shard) {
+        return ownersByShard.length == 0 ? null : ownersByShard[shard];
+    }
+
+    public boolean isAssignedHere(int shard) {
+        Member owner = getOwner(shard);
+        return owner != null && owner.incarnation() == self.incarnation();
+    }
+
+    /** Returns whether the store confirmed the view in answer to a recent heartbeat. */
+    public boolean isViewFresh() {
+        return context.getNanos() < freshUntilNanos;
+    }
+
+    public boolean isActive() {
+        return isViewFresh() && isMember(self.incarnation()) && !self.isDraining();
+    }
+
+    public void startDraining() {
+        self = new Member(self.name(), self.incarnation(), self.peerAddress(), self.httpAddress(), true);
+        sendHeartbeat();
+    }
+
+    public boolean isDrainingPublished() {
+        return self.isDraining() && self.equals(membersByIncarnation.get(self.incarnation()));
+    }
+
+    private void sendHeartbeat() {
+        long sentNanos = context.getNanos();
+        store.sendHeartbeat(self, currentView -> {
+            freshUntilNanos = Math.max(freshUntilNanos, sentNanos + MAX_VIEW_AGE);
+            adoptView(currentView);
+        });
+        heartbeatTimer.scheduleWithin(HEARTBEAT_INTERVAL);
+    }
+
+    private void adoptView(MembershipView newView) {
+        if (newView.version() <= view.version()) return;
+        MembershipView previousView = view;
+        view = newView;
+        membersByIncarnation.clear();
+        for (Member member : view.members()) membersByIncarnation.put(member.incarnation(), member);
+        ownersByShard = view.members().isEmpty()
+                ? new Member[0]
+                : Placement.assignShards(view.members(), context.layout.getShardCount());
+        for (Consumer<MembershipView> listener : listeners) listener.accept(previousView);
+    }
+}

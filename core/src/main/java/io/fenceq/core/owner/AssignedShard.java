@@ -1,0 +1,143 @@
+package io.fenceq.core.owner;
+
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Admission;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.lease.LeaseAcquisition;
+import io.fenceq.core.proto.SessionNotice;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.shard.QueuePartition;
+import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.ShardListener;
+import io.fenceq.protocol.v1.Request;
+import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard that placement assigns to this broker. It is acquired, and acquired again whenever its tenure is fenced. */
+final class AssignedShard implements ShardListener {
+    private static final long MAX_HOLD_TIME = SECOND;
+    /** The share of the owner's pending requests that one shard may have, so that a flooded queue spares the others. */
+    private static final int ADMISSION_SHARE = 4;
+
+    private record HeldRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {}
+
+    private final Owner owner;
+    private final int id;
+    private final Admission admission;
+    // Requests that arrived before the shard was open.
+    private final ArrayDeque<HeldRequest> heldRequests = new ArrayDeque<>();
+    private final Timers.Timer holdTimer;
+    private LeaseAcquisition acquisition;
+    private @Nullable Shard shard;
+    private boolean isHandedOver;
+
+    AssignedShard(Owner owner, int id) {
+        this.owner = owner;
+        this.id = id;
+        admission = new Admission(
+                owner.context,
+                "shard " + id,
+                owner.context.options.maxPendingEnqueues() / ADMISSION_SHARE,
+                owner.context.options.maxPendingBytes() / ADMISSION_SHARE);
+        holdTimer = owner.context.timers.create(this::rejectHeldRequests);
+        acquisition = startAcquisition();
+    }
+
+    boolean isOpen() {
+        return shard != null && shard.isOpen();
+    }
+
+    void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        Request clientRequest = request.getRequest();
+        Admission limit = admission.hasCapacity(clientRequest) ? owner.admission : admission;
+        if (!limit.hasCapacity(clientRequest)) {
+            responder.accept(ShardResponse.newBuilder().setResponse(limit.createRefusal()));
+            return;
+        }
+        admission.add(clientRequest);
+        owner.admission.add(clientRequest);
+        Consumer<ShardResponse.Builder> admittedResponder = response -> {
+            admission.remove(clientRequest);
+            owner.admission.remove(clientRequest);
+            responder.accept(response);
+        };
+        if (shard != null && shard.isOpen()) {
+            shard.handleRequest(request, admittedResponder);
+        } else {
+            heldRequests.add(new HeldRequest(request, admittedResponder));
+            holdTimer.scheduleWithin(MAX_HOLD_TIME);
+        }
+    }
+
+    void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
+        if (shard != null) shard.sendLeaseNotices(sessionIds, gateways);
+    }
+
+    void verifyOwnership() {
+        if (shard != null) shard.verifyOwnership();
+    }
+
+    /**
+     * Stops serving and finishes the pending commits. The next owner does not wait for that: it needs two store round
+     * trips to acquire, and the gateways retry whatever it fences.
+     */
+    void handOver(Runnable onFinished) {
+        isHandedOver = true;
+        acquisition.cancel();
+        rejectHeldRequests();
+        if (shard == null) onFinished.run();
+        else shard.handOver(onFinished);
+    }
+
+    @Override
+    public void onOpened(Shard openedShard) {
+        holdTimer.cancel();
+        for (HeldRequest held; (held = heldRequests.poll()) != null; ) {
+            openedShard.handleRequest(held.request, held.responder);
+        }
+    }
+
+    @Override
+    public void onFenced(Shard fencedShard) {
+        shard = null;
+        if (!isHandedOver) acquisition = startAcquisition();
+    }
+
+    @Override
+    public void onPartitionAdded(QueuePartition partition) {
+        owner.dispatcher.addPartition(partition);
+    }
+
+    @Override
+    public void onPartitionRemoved(QueuePartition partition) {
+        owner.dispatcher.removePartition(partition);
+    }
+
+    @Override
+    public void onTasksReady(QueuePartition partition) {
+        owner.dispatcher.markReady(partition);
+    }
+
+    @Override
+    public void onLeaseNotice(SessionNotice notice) {
+        owner.broadcastNotice(notice);
+    }
+
+    private LeaseAcquisition startAcquisition() {
+        return new LeaseAcquisition(owner.context, owner.pipelines, owner.membership, id, lease -> {
+            shard = new Shard(owner.resources, id, lease, this);
+            shard.load();
+        });
+    }
+
+    private void rejectHeldRequests() {
+        holdTimer.cancel();
+        for (HeldRequest held; (held = heldRequests.poll()) != null; ) {
+            held.responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.fenceq.core.owner;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.Announcement;
+import io.fenceq.core.proto.PoolSubscription;
+import io.fenceq.core.shard.QueuePartition;
+import io.fenceq.core.shard.ShardResources;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Matches an owner's ready tasks with the gateways' credits, round-robin over queues and over pulls.
+ *
+ * <p>If tasks are ready and no credit is here, it announces them to a few gateways, and to four times as many after each
+ * short wait. So a task finds any free slot, yet the usual task costs a constant number of messages.
+ */
+final class Dispatcher {
+    private static final int INITIAL_FAN_OUT = 3;
+    private static final int FAN_OUT_GROWTH = 4;
+    private static final long ANNOUNCEMENT_INTERVAL = 2 * MILLISECOND;
+    private static final long MAX_STANDING_TIME = 5 * SECOND;
+
+    final Context context;
+
+    private final ShardResources resources;
+    private final SubscriptionIndex index = new SubscriptionIndex();
+    private final Map<List<String>, Subscription> subscriptionsBySelectors = new LinkedHashMap<>();
+    private final ArrayDeque<Subscription> changedSubscriptions = new ArrayDeque<>();
+    // Subscriptions with credits and ready tasks, held back by maxLeases or maxPendingBytes.
+    private final Set<Subscription> throttledSubscriptions = new LinkedHashSet<>();
+    private final Timers.Timer standingPullTimer;
+    private int reservedCount;
+    private long reservedBytes;
+
+    Dispatcher(Context context, ShardResources resources) {
+        this.context = context;
+        this.resources = resources;
+        standingPullTimer = context.timers.create(this::returnOldPulls);
+    }
+
+    void addPartition(QueuePartition partition) {
+        index.addPartition(partition);
+        markReady(partition);
+    }
+
+    void removePartition(QueuePartition partition) {
+        for (Subscription subscription : index.getSubscriptions(partition)) {
+            subscription.readyPartitions.remove(partition);
+            if (subscription.loadingPartitions.remove(partition)) markChanged(subscription);
+        }
+        index.removePartition(partition);
+    }
+
+    void markReady(QueuePartition partition) {
+        for (Subscription subscription : index.getSubscriptions(partition)) {
+            subscription.loadingPartitions.remove(partition);
+            subscription.readyPartitions.add(partition);
+            markChanged(subscription);
+        }
+    }
+
+    Subscriber subscribe(GatewayConnection connection, PoolSubscription pool) {
+        Subscription subscription =
+                subscriptionsBySelectors.computeIfAbsent(List.copyOf(pool.getSelectorsList()), key -> {
+                    var created = new Subscription(key, context.timers, this::announceToMore);
+                    index.addSubscription(created).stream()
+                            .filter(QueuePartition::isDispatchable)
+                            .forEach(created.readyPartitions::add);
+                    return created;
+                });
+        var subscriber = new Subscriber(connection, pool.getPoolId(), subscription);
+        subscription.subscribers.addFirst(subscriber);
+        subscription.announcementFanOut = 0;
+        markChanged(subscription);
+        return subscriber;
+    }
+
+    /** The subscriber has no pull with unused credits. */
+    void unsubscribe(Subscriber subscriber) {
+        Subscription subscription = subscriber.subscription;
+        subscription.subscribers.remove(subscriber);
+        subscription.pullingSubscribers.remove(subscriber);
+        if (!subscription.subscribers.isEmpty()) return;
+        subscription.announcementTimer.cancel();
+        subscription.readyPartitions.clear();
+        subscriptionsBySelectors.remove(subscription.selectors);
+        index.removeSubscription(subscription);
+    }
+
+    void addPull(PendingPull pull) {
+        Subscriber subscriber = pull.subscriber;
+        Subscription subscription = subscriber.subscription;
+        subscription.pulls.add(pull);
+        if (pull.getPull().getIsStanding()) standingPullTimer.scheduleWithin(SECOND);
+        else subscription.immediatePullCount++;
+        if (subscriber.isAnnounced) subscription.pullingSubscribers.add(subscriber);
+        subscriber.isAnnounced = false;
+        markChanged(subscription);
+    }
+
+    void removePull(PendingPull pull) {
+        Subscription subscription = pull.subscriber.subscription;
+        subscription.pulls.remove(pull);
+        if (!pull.getPull().getIsStanding()) subscription.immediatePullCount--;
+        markChanged(subscription);
+    }
+
+    /** Serves the other pulls first, which spreads tasks over workers. */
+    void rotatePull(PendingPull pull) {
+        Set<PendingPull> pulls = pull.subscriber.subscription.pulls;
+        if (pulls.size() > 1 && pulls.remove(pull)) pulls.add(pull);
+    }
+
+    void reserveHandOut(int bodyBytes) {
+        reservedCount++;
+        reservedBytes += bodyBytes;
+    }
+
+    void releaseHandOut(int bodyBytes) {
+        reservedCount--;
+        reservedBytes -= bodyBytes;
+    }
+
+    /** Tells {@code subscriber} how many tasks lack a credit. */
+    void announce(Subscriber subscriber) {
+        int taskCount = subscriber.subscription.estimateReadyTasks();
+        subscriber.isAnnounced = taskCount > 0;
+        subscriber
+                .connection
+                .append()
+                .addAnnouncements(
+                        Announcement.newBuilder().setPoolId(subscriber.poolId).setTaskCount(taskCount));
+    }
+
+    void dispatchTasks() {
+        if (!throttledSubscriptions.isEmpty() && hasCapacity()) {
+            throttledSubscriptions.forEach(this::markChanged);
+            throttledSubscriptions.clear();
+        }
+        for (Subscription subscription; (subscription = changedSubscriptions.poll()) != null; ) {
+            leaseTasks(subscription);
+            subscription.isChanged = false;
+            updateAnnouncements(subscription);
+        }
+    }
+
+    private void leaseTasks(Subscription subscription) {
+        while (!subscription.pulls.isEmpty()) {
+            QueuePartition partition = subscription.findReadyPartition();
+            if (partition == null) break;
+            if (!hasCapacity()) {
+                throttledSubscriptions.add(subscription);
+                return;
+            }
+            if (!partition.leaseTask(subscription.pulls.iterator().next())) {
+                subscription.readyPartitions.remove(partition);
+                subscription.loadingPartitions.add(partition);
+            } else if (subscription.readyPartitions.size() > 1) {
+                subscription.readyPartitions.remove(partition);
+                subscription.readyPartitions.add(partition);
+            }
+        }
+        if (subscription.immediatePullCount == 0 || !subscription.loadingPartitions.isEmpty()) return;
+        for (PendingPull pull : List.copyOf(subscription.pulls)) {
+            if (!pull.getPull().getIsStanding()) pull.returnUnusedCredits();
+        }
+    }
+
+    private void updateAnnouncements(Subscription subscription) {
+        boolean lacksCredits = subscription.pulls.isEmpty() && subscription.findReadyPartition() != null;
+        for (Subscriber subscriber : subscription.pullingSubscribers) {
+            if (lacksCredits) {
+                announce(subscriber);
+            } else {
+                subscriber.isAnnounced = false;
+                subscriber
+                        .connection
+                        .append()
+                        .addAnnouncements(Announcement.newBuilder().setPoolId(subscriber.poolId));
+            }
+        }
+        subscription.pullingSubscribers.clear();
+        if (!lacksCredits) {
+            subscription.announcementFanOut = 0;
+            subscription.announcementTimer.cancel();
+        } else if (subscription.announcementFanOut == 0) {
+            announceToMore(subscription);
+        } else {
+            subscription.announcementTimer.scheduleWithin(ANNOUNCEMENT_INTERVAL);
+        }
+    }
+
+    private void announceToMore(Subscription subscription) {
+        ArrayDeque<Subscriber> subscribers = subscription.subscribers;
+        int fanOut = Math.max(INITIAL_FAN_OUT, FAN_OUT_GROWTH * subscription.announcementFanOut);
+        subscription.announcementFanOut = Math.min(fanOut, subscribers.size());
+        for (int remaining = subscribers.size(); remaining > 0; remaining--) {
+            Subscriber subscriber = subscribers.element();
+            if (!subscriber.isAnnounced) {
+                if (fanOut-- == 0) {
+                    subscription.announcementTimer.scheduleWithin(ANNOUNCEMENT_INTERVAL);
+                    return;
+                }
+                announce(subscriber);
+            }
+            subscribers.add(subscribers.remove());
+        }
+    }
+
+    private void returnOldPulls() {
+        long oldestNanos = context.getNanos() - MAX_STANDING_TIME;
+        for (Subscription subscription : subscriptionsBySelectors.values()) {
+            for (PendingPull pull : List.copyOf(subscription.pulls)) {
+                if (pull.getArrivalNanos() <= oldestNanos) pull.returnUnusedCredits();
+                else standingPullTimer.scheduleWithin(SECOND);
+            }
+        }
+    }
+
+    private boolean hasCapacity() {
+        return reservedBytes <= context.options.maxPendingBytes()
+                && reservedCount < context.options.maxPendingEnqueues()
+                && resources.getLeaseCount() < context.options.maxLeases();
+    }
+
+    private void markChanged(Subscription subscription) {
+        if (subscription.isChanged) return;
+        subscription.isChanged = true;
+        changedSubscriptions.add(subscription);
+    }
+}

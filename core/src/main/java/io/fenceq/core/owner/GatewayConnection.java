@@ -1,0 +1,109 @@
+package io.fenceq.core.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.PoolSubscription;
+import io.fenceq.core.proto.Probe;
+import io.fenceq.core.proto.Pull;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** The owner's end of one gateway's link. */
+final class GatewayConnection implements LinkListener<GatewayFrame> {
+    private final Owner owner;
+    private final FrameWriter<OwnerFrame, OwnerFrame.Builder> writer;
+    private final LongConsumer onSessionResumed;
+    private final Map<Long, Subscriber> subscribersByPoolId = new LinkedHashMap<>();
+    private final Map<Long, PendingPull> pullsById = new LinkedHashMap<>();
+    private long incarnation;
+    private boolean isRegistered;
+
+    GatewayConnection(Owner owner, Link<OwnerFrame> link, LongConsumer onSessionResumed) {
+        this.owner = owner;
+        this.onSessionResumed = onSessionResumed;
+        writer = new FrameWriter<>(owner.outbox, link, OwnerFrame.newBuilder());
+    }
+
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    OwnerFrame.Builder append() {
+        return append(FrameWriter.SMALL_MESSAGE_BYTES);
+    }
+
+    OwnerFrame.Builder append(int bytes) {
+        return writer.append(bytes).setViewVersion(owner.membership.getView().version());
+    }
+
+    void removePull(long pullId) {
+        pullsById.remove(pullId);
+    }
+
+    @Override
+    public void onFrame(GatewayFrame frame) {
+        if (frame.hasIncarnation()) {
+            incarnation = frame.getIncarnation();
+            owner.addConnection(incarnation, this);
+            isRegistered = true;
+        }
+        for (PoolSubscription pool : frame.getSubscriptionsList()) {
+            subscribersByPoolId.put(pool.getPoolId(), owner.dispatcher.subscribe(this, pool));
+        }
+        for (Pull pull : frame.getPullsList()) {
+            var pendingPull = new PendingPull(owner.dispatcher, getSubscriber(pull.getPoolId()), pull);
+            pullsById.put(pull.getPullId(), pendingPull);
+            owner.dispatcher.addPull(pendingPull);
+        }
+        for (int i = 0; i < frame.getRecalledPullIdsCount(); i++) {
+            PendingPull pull = pullsById.get(frame.getRecalledPullIds(i));
+            if (pull != null) pull.withdraw();
+        }
+        for (ShardRequest request : frame.getRequestsList()) {
+            long id = request.getId();
+            owner.handleRequest(
+                    request, response -> sendResponse(response.setId(id).build()));
+        }
+        for (Probe probe : frame.getProbesList()) {
+            owner.dispatcher.announce(getSubscriber(probe.getPoolId()));
+            append().addAnsweredProbeIds(probe.getProbeId());
+        }
+        for (long poolId : frame.getClosedPoolIdsList()) {
+            owner.dispatcher.unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));
+        }
+        for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
+        for (long sessionId : frame.getResumedSessionIdsList()) onSessionResumed.accept(sessionId);
+        if (frame.getPing()) append();
+    }
+
+    @Override
+    public void onClosed() {
+        close();
+    }
+
+    void close() {
+        writer.close();
+        List.copyOf(pullsById.values()).forEach(PendingPull::withdraw);
+        subscribersByPoolId.values().forEach(owner.dispatcher::unsubscribe);
+        subscribersByPoolId.clear();
+        if (isRegistered) owner.removeConnection(incarnation);
+        isRegistered = false;
+    }
+
+    private Subscriber getSubscriber(long poolId) {
+        return requireNonNull(subscribersByPoolId.get(poolId));
+    }
+
+    private void sendResponse(ShardResponse response) {
+        append(response.getSerializedSize()).addResponses(response);
+    }
+}

@@ -1,0 +1,146 @@
+package io.fenceq.core.owner;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.common.Admission;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.lease.StorePipelines;
+import io.fenceq.core.membership.Membership;
+import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.SessionNotice;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.shard.ShardResources;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** The owner role of a broker: it holds the shards that placement assigns to it, and serves all gateways from them. */
+public final class Owner {
+    /** A search for interrupted sessions visits every lease, so the requests of this period share one. */
+    private static final long NOTICE_DELAY = 10 * MILLISECOND;
+
+    final Context context;
+    final StorePipelines pipelines;
+    final Membership membership;
+    final ShardResources resources;
+    final Dispatcher dispatcher;
+    final Admission admission;
+    final FrameWriter.Outbox outbox;
+
+    private final Map<Integer, AssignedShard> shardsById = new LinkedHashMap<>();
+    private final Map<Long, GatewayConnection> connectionsByIncarnation = new TreeMap<>();
+    private final Set<Long> interruptedSessionIds = new HashSet<>();
+    private final Set<Long> interruptedGateways = new HashSet<>();
+    private final Timers.Timer noticeTimer;
+    private int pendingHandOverCount;
+
+    public Owner(Context context, StorePipelines pipelines, Membership membership) {
+        this.context = context;
+        this.pipelines = pipelines;
+        this.membership = membership;
+        resources = new ShardResources(context, pipelines);
+        dispatcher = new Dispatcher(context, resources);
+        admission = new Admission(
+                context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
+        outbox = new FrameWriter.Outbox(context);
+        noticeTimer = context.timers.create(this::sendLeaseNotices);
+        membership.addListener(this::applyPlacement);
+    }
+
+    /** {@code onSessionResumed} receives the sessions that have reconnected to that gateway. */
+    public LinkListener<GatewayFrame> acceptGateway(Link<OwnerFrame> link, LongConsumer onSessionResumed) {
+        return new GatewayConnection(this, link, onSessionResumed);
+    }
+
+    public void flush() {
+        dispatcher.dispatchTasks();
+        outbox.flush();
+    }
+
+    public int getAssignedShardCount() {
+        return shardsById.size();
+    }
+
+    public int getOwnedShardCount() {
+        return (int) shardsById.values().stream().filter(AssignedShard::isOpen).count();
+    }
+
+    /** Returns whether every assigned shard is open, and every other one is handed over. */
+    public boolean isSettled() {
+        return pendingHandOverCount == 0 && getOwnedShardCount() == shardsById.size();
+    }
+
+    void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        AssignedShard shard = shardsById.get(request.getShard());
+        if (shard == null) responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
+        else shard.handleRequest(request, responder);
+    }
+
+    void addConnection(long incarnation, GatewayConnection connection) {
+        GatewayConnection previous = connectionsByIncarnation.get(incarnation);
+        if (previous != null) previous.close();
+        connectionsByIncarnation.put(incarnation, connection);
+    }
+
+    void removeConnection(long incarnation) {
+        connectionsByIncarnation.remove(incarnation);
+        interruptedGateways.add(incarnation);
+        noticeTimer.scheduleWithin(NOTICE_DELAY);
+    }
+
+    void addInterruptedSession(long sessionId) {
+        interruptedSessionIds.add(sessionId);
+        noticeTimer.scheduleWithin(NOTICE_DELAY);
+    }
+
+    /** The owner does not know where a session is connected. */
+    void broadcastNotice(SessionNotice notice) {
+        for (GatewayConnection connection : connectionsByIncarnation.values())
+            connection.append().addNotices(notice);
+    }
+
+    private void sendLeaseNotices() {
+        for (AssignedShard shard : shardsById.values())
+            shard.sendLeaseNotices(interruptedSessionIds, interruptedGateways);
+        interruptedSessionIds.clear();
+        interruptedGateways.clear();
+    }
+
+    private void applyPlacement(MembershipView previousView) {
+        // In a view that this broker missed, another broker may have taken a shard that is assigned here again.
+        boolean hasMissedView = membership.getView().version() != previousView.version() + 1;
+        for (int id = 0; id < context.layout.getShardCount(); id++) {
+            if (!membership.isAssignedHere(id)) {
+                AssignedShard shard = shardsById.remove(id);
+                if (shard == null) continue;
+                pendingHandOverCount++;
+                shard.handOver(() -> pendingHandOverCount--);
+            } else if (!shardsById.containsKey(id)) {
+                shardsById.put(id, new AssignedShard(this, id));
+            } else if (hasMissedView) {
+                shardsById.get(id).verifyOwnership();
+            }
+        }
+        for (Member member : previousView.members()) {
+            GatewayConnection connection = connectionsByIncarnation.get(member.incarnation());
+            if (connection != null && !membership.isMember(member.incarnation())) connection.close();
+        }
+        // A gateway that is cut off from the store learns from these frames that its view is outdated.
+        for (GatewayConnection connection : List.copyOf(connectionsByIncarnation.values())) {
+            if (!membership.isMember(connection.getIncarnation())) connection.append();
+        }
+    }
+}

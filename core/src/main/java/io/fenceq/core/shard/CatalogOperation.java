@@ -1,0 +1,202 @@
+package io.fenceq.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Paging;
+import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.FinishDeletion;
+import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.LookUpQueue;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.QueueDescriptor.Status;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.CreateQueueRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ListQueuesRequest;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.UpdateQueueRequest;
+import io.fenceq.store.ReadResult;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads or changes the catalog. The answer is the queue's resulting descriptor, or none if there is no such queue. */
+final class CatalogOperation extends RequestOperation {
+    private static final ByteString CATALOG_KEY = ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG));
+
+    CatalogOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard, request, responder);
+    }
+
+    @Override
+    void run() {
+        Request clientRequest = request.getRequest();
+        switch (clientRequest.getOperationCase()) {
+            case CREATE_QUEUE -> createQueue(clientRequest.getCreateQueue());
+            case UPDATE_QUEUE -> updateQueue(clientRequest.getUpdateQueue());
+            case DELETE_QUEUE -> beginDeletion(clientRequest.getDeleteQueue().getQueue());
+            case LIST_QUEUES -> listQueues(clientRequest.getListQueues());
+            default -> {
+                if (request.hasLookUpQueue()) lookUpQueue(request.getLookUpQueue());
+                else finishDeletion(request.getFinishDeletion());
+            }
+        }
+    }
+
+    private void lookUpQueue(LookUpQueue lookUp) {
+        var row = requireQueue(lookUp.getName());
+        if (isWaiting()) return;
+        QueueDescriptor queue = row.getValue();
+        if (queue != null && lookUp.getIsStaleAllowed() && row.writeSequence <= shard.tenure.getConfirmedSequence()) {
+            replyNow(ShardResponse.newBuilder().addQueues(queue));
+        } else {
+            replyWithQueue(queue);
+        }
+    }
+
+    private void createQueue(CreateQueueRequest creation) {
+        var queueRow = requireQueue(creation.getQueue());
+        var groupRow = requireGroup(creation.getOrderingGroup());
+        var catalogRow = requireMessage(CATALOG_KEY, CatalogRecord.parser());
+        if (isWaiting()) return;
+        QueueDescriptor existing = queueRow.getValue();
+        GroupRecord group = groupRow.getValue();
+        String conflict = existing == null ? null : findDifference(existing, creation);
+        if (group != null
+                && creation.hasPartitionCount()
+                && creation.getPartitionCount() != group.getPartitionCount()) {
+            conflict = "orderingGroup=" + group.getName() + " has partitionCount=" + group.getPartitionCount();
+        }
+        if (conflict != null) {
+            failAfterCommit(ErrorCode.QUEUE_CONFLICT, "queue=" + creation.getQueue() + " conflicts: " + conflict);
+            return;
+        }
+        if (existing == null) {
+            var catalog = requireNonNullElse(catalogRow.getValue(), CatalogRecord.getDefaultInstance()).toBuilder();
+            catalog.setLastQueueId(catalog.getLastQueueId() + 1);
+            if (group == null) group = createGroup(creation, catalog);
+            catalogRow.setValue(catalog.build());
+            groupRow.setValue(
+                    group.toBuilder().setQueueCount(group.getQueueCount() + 1).build());
+            queueRow.setValue(QueueDescriptor.newBuilder()
+                    .setQueueId(catalog.getLastQueueId())
+                    .setName(creation.getQueue())
+                    .setGroup(group.toBuilder().clearQueueCount())
+                    .setVersion(1)
+                    .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
+                    .build());
+        }
+        replyWithQueue(queueRow.getValue());
+    }
+
+    /** Groups take consecutive shards, so partitions spread evenly and those of one group never share a shard. */
+    private GroupRecord createGroup(CreateQueueRequest creation, CatalogRecord.Builder catalog) {
+        int partitionCount = creation.hasPartitionCount() ? creation.getPartitionCount() : 1;
+        int firstShard = catalog.getNextShard();
+        catalog.setNextShard((firstShard + partitionCount) % shard.context.layout.getShardCount());
+        return GroupRecord.newBuilder()
+                .setGroupId(catalog.getLastQueueId())
+                .setName(creation.getOrderingGroup())
+                .setPartitionCount(partitionCount)
+                .setFirstShard(firstShard)
+                .build();
+    }
+
+    /** An operator's pause or rate limit does not make an application's unchanged declaration fail. */
+    private static @Nullable String findDifference(QueueDescriptor existing, CreateQueueRequest creation) {
+        if (!existing.getGroup().getName().equals(creation.getOrderingGroup())) {
+            return "it exists with orderingGroup=" + existing.getGroup().getName();
+        }
+        QueueSettings current = existing.getSettings();
+        QueueSettings requested = QueueDefaults.SETTINGS.toBuilder()
+                .setPaused(current.getPaused())
+                .setMaxDispatchPerSecond(current.getMaxDispatchPerSecond())
+                .mergeFrom(creation.getSettings())
+                .build();
+        return QueueSettings.getDescriptor().getFields().stream()
+                .filter(field -> !current.getField(field).equals(requested.getField(field)))
+                .map(field -> "it exists with " + field.getJsonName() + "=" + current.getField(field) + ", not "
+                        + requested.getField(field))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void updateQueue(UpdateQueueRequest update) {
+        var row = requireQueue(update.getQueue());
+        if (isWaiting()) return;
+        QueueDescriptor queue = row.getValue();
+        if (queue != null)
+            row.setValue(
+                    createNextVersion(queue).mergeSettings(update.getSettings()).build());
+        replyWithQueue(row.getValue());
+    }
+
+    private void beginDeletion(String name) {
+        var row = requireQueue(name);
+        if (isWaiting()) return;
+        QueueDescriptor queue = row.getValue();
+        if (queue != null && queue.getQueueId() == request.getQueueIds(0) && queue.getStatus() == Status.ACTIVE) {
+            row.setValue(createNextVersion(queue).setStatus(Status.DELETING).build());
+        }
+        replyWithQueue(row.getValue());
+    }
+
+    private void finishDeletion(FinishDeletion deletion) {
+        QueueDescriptor expected = deletion.getQueue();
+        var queueRow = requireQueue(expected.getName());
+        var groupRow = requireGroup(expected.getGroup().getName());
+        if (isWaiting()) return;
+        if (!expected.equals(queueRow.getValue())) {
+            replyWithQueue(queueRow.getValue());
+        } else if (deletion.getIsEmpty()) {
+            GroupRecord group = requireNonNull(groupRow.getValue());
+            long queueCount = group.getQueueCount() - 1;
+            groupRow.setValue(
+                    queueCount == 0
+                            ? null
+                            : group.toBuilder().setQueueCount(queueCount).build());
+            queueRow.setValue(null);
+            replyWithQueue(null);
+        } else {
+            queueRow.setValue(
+                    createNextVersion(expected).setStatus(Status.ACTIVE).build());
+            replyWithQueue(queueRow.getValue());
+        }
+    }
+
+    private void listQueues(ListQueuesRequest listing) {
+        byte[] prefix = RowKeys.forNamePrefix(RowKeys.QUEUE_NAME, listing.getPrefix());
+        byte[] fromKey = listing.getPageToken().isEmpty()
+                ? prefix
+                : RowKeys.getNextKey(RowKeys.forName(RowKeys.QUEUE_NAME, listing.getPageToken())
+                        .toByteArray());
+        ReadResult.Rows page =
+                requireScan(fromKey, RowKeys.getPrefixEnd(prefix), Paging.getPageSize(listing.getPageSize()));
+        if (page == null) return;
+        ShardResponse.Builder response = ShardResponse.newBuilder().setHasMore(page.hasMore());
+        for (ReadResult.Row row : page.rows())
+            response.addQueues(Row.parseValue(QueueDescriptor.parser(), row.value()));
+        replyAfterCommit(response);
+    }
+
+    private static QueueDescriptor.Builder createNextVersion(QueueDescriptor queue) {
+        return queue.toBuilder().setVersion(queue.getVersion() + 1);
+    }
+
+    private MessageRow<QueueDescriptor> requireQueue(String name) {
+        return requireMessage(RowKeys.forName(RowKeys.QUEUE_NAME, name), QueueDescriptor.parser());
+    }
+
+    private MessageRow<GroupRecord> requireGroup(String name) {
+        return requireMessage(RowKeys.forName(RowKeys.GROUP_NAME, name), GroupRecord.parser());
+    }
+
+    private void replyWithQueue(@Nullable QueueDescriptor queue) {
+        ShardResponse.Builder response = ShardResponse.newBuilder();
+        replyAfterCommit(queue == null ? response : response.addQueues(queue));
+    }
+}

@@ -1,0 +1,117 @@
+package io.fenceq.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.EnqueueTasksResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Enqueues one task, or several tasks of one ordering key atomically. */
+final class EnqueueOperation extends RequestOperation {
+    private record Item(EnqueueTaskRequest request, QueuePartition partition, TaskRow task, long contentDigest) {}
+
+    private final List<EnqueueTaskRequest> tasks;
+    private final List<Item> items;
+    private ByteString keyRow = ByteString.EMPTY;
+
+    EnqueueOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard, request, responder);
+        tasks = request.getRequest().hasEnqueueTask()
+                ? List.of(request.getRequest().getEnqueueTask())
+                : request.getRequest().getEnqueueTasks().getTasksList();
+        items = new ArrayList<>(tasks.size());
+    }
+
+    /** Starts the reads on arrival, so that they overlap with those of earlier enqueues. */
+    void requireRows() {
+        RowKeys rowKeys = shard.resources.rowKeys;
+        for (int i = 0; i < tasks.size(); i++) {
+            EnqueueTaskRequest task = tasks.get(i);
+            QueuePartition partition = shard.findPartition(request.getQueueIds(i));
+            if (partition == null) return;
+            items.add(new Item(
+                    task,
+                    partition,
+                    requireTask(rowKeys.forTask(partition.getQueueId(), task.getTaskKey())),
+                    rowKeys.digestContent(task.getOrderingKey(), task.getPayload())));
+        }
+        if (tasks.get(0).hasOrderingKey()) {
+            long groupId = items.get(0).partition.getDescriptor().getGroup().getGroupId();
+            keyRow = requireKey(rowKeys.forOrderingKey(groupId, tasks.get(0).getOrderingKey())).key;
+        }
+    }
+
+    @Override
+    void run() {
+        if (!checkPartitions() || !checkTaskKeys()) return;
+        if (request.getRequest().hasEnqueueTask()) {
+            replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
+        } else {
+            var results = EnqueueTasksResponse.newBuilder();
+            for (Item item : items)
+                results.addResults(EnqueueResult.newBuilder().setTask(enqueue(item)));
+            replyAfterCommit(Response.newBuilder().setEnqueueTasks(results));
+        }
+    }
+
+    private boolean checkPartitions() {
+        boolean isValid = items.size() == tasks.size();
+        for (Item item : items) isValid &= item.partition.acceptsTasks();
+        if (!isValid) reject(ShardResponse.Rejection.PARTITION_OUTDATED);
+        return isValid;
+    }
+
+    private boolean checkTaskKeys() {
+        Map<ByteString, Long> newDigests = items.size() == 1 ? Map.of() : new HashMap<>();
+        boolean hasNewTask = false;
+        for (Item item : items) {
+            long expectedDigest = item.contentDigest;
+            if (item.task.exists()) {
+                expectedDigest = item.task.record.getContentDigest();
+            } else {
+                hasNewTask = true;
+                if (items.size() > 1) {
+                    expectedDigest =
+                            requireNonNull(newDigests.computeIfAbsent(item.task.key, key -> item.contentDigest));
+                }
+            }
+            if (expectedDigest != item.contentDigest) {
+                failAfterCommit(
+                        ErrorCode.TASK_KEY_CONFLICT,
+                        "taskKey=" + item.request.getTaskKey() + " is in use in queue=" + item.request.getQueue()
+                                + " with another payload or orderingKey");
+                return false;
+            }
+        }
+        if (hasNewTask && shard.resources.pipelines.isSpaceLow(shard.getId())) {
+            shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
+            failNow(ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
+            return false;
+        }
+        return true;
+    }
+
+    private EnqueueTaskResponse enqueue(Item item) {
+        boolean isDuplicate = item.task.exists();
+        if (isDuplicate) shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
+        else shard.lifecycle.createTask(item.task, item.partition, item.request, item.contentDigest, keyRow);
+        return EnqueueTaskResponse.newBuilder()
+                .setTaskId(item.task.record.getTaskId())
+                .setPartition(item.partition.getIndex())
+                .setDuplicate(isDuplicate)
+                .setState(item.task.getState())
+                .build();
+    }
+}

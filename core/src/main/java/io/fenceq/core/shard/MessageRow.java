@@ -1,0 +1,50 @@
+package io.fenceq.core.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.fenceq.store.Mutations;
+import org.jspecify.annotations.Nullable;
+
+/** A row that holds one message and has no index. */
+final class MessageRow<M extends Message> extends Row {
+    private static final int OVERHEAD_BYTES = 600;
+
+    private final Parser<M> parser;
+    private @Nullable M value;
+    private boolean isStored;
+
+    MessageRow(Shard shard, ByteString key, Parser<M> parser) {
+        super(shard, key);
+        this.parser = parser;
+    }
+
+    @Nullable
+    M getValue() {
+        return value;
+    }
+
+    /** Null deletes the row. */
+    void setValue(@Nullable M newValue) {
+        value = newValue;
+        markChanged();
+    }
+
+    @Override
+    void decode(byte[] bytes) {
+        value = parseValue(parser, bytes);
+        isStored = true;
+    }
+
+    @Override
+    void encodeChanges(Mutations.Builder mutations) {
+        if (value != null) mutations.put(key.toByteArray(), value.toByteArray(), Mutations.NEVER_EXPIRES);
+        else if (isStored) mutations.delete(key.toByteArray());
+        isStored = value != null;
+    }
+
+    @Override
+    int estimateBytes() {
+        return OVERHEAD_BYTES + (value == null ? 0 : value.getSerializedSize());
+    }
+}

@@ -1,0 +1,114 @@
+package io.fenceq.core.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.store.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic change or query of a shard.
+ *
+ * <p>{@link #run} first requires the rows that it needs. If one must be read, it returns without having changed
+ * anything, and runs again from the start when the reads have ended. So it always decides on current state, and
+ * operations that wait do not delay the others.
+ */
+abstract class Operation {
+    final Shard shard;
+    final long startNanos;
+
+    private final List<Row> pinnedRows = new ArrayList<>(4);
+    private int waitCount;
+    private boolean isEnded;
+    private ReadResult.@Nullable Rows scanResult;
+
+    Operation(Shard shard) {
+        this.shard = shard;
+        startNanos = shard.context.getNanos();
+    }
+
+    /** The operation is finished if it is not waiting when this returns. */
+    abstract void run();
+
+    /** The shard closed before the operation changed anything. */
+    void onAborted() {}
+
+    final boolean isWaiting() {
+        return waitCount > 0;
+    }
+
+    final boolean isEnded() {
+        return isEnded;
+    }
+
+    final void beginWait() {
+        waitCount++;
+    }
+
+    final void endWait() {
+        if (--waitCount == 0 && !isEnded) shard.resume(this);
+    }
+
+    final void end() {
+        isEnded = true;
+        for (Row row : pinnedRows) shard.rows.unpin(row);
+        pinnedRows.clear();
+    }
+
+    final TaskRow requireTask(ByteString key) {
+        return requireRow(key, TaskRow::new);
+    }
+
+    final KeyRow requireKey(ByteString key) {
+        return requireRow(key, KeyRow::new);
+    }
+
+    final <M extends Message> MessageRow<M> requireMessage(ByteString key, Parser<M> parser) {
+        return requireRow(key, (owner, rowKey) -> new MessageRow<>(owner, rowKey, parser));
+    }
+
+    /** Requires the task of each row of an index page. */
+    final List<TaskRow> requireTasks(ReadResult.Rows page) {
+        return page.rows().stream()
+                .map(row -> requireTask(parsePointer(row).getTaskRow()))
+                .toList();
+    }
+
+    /**
+     * Returns a page that includes everything decided before the first call, or null while waiting for it. Later calls
+     * return the same page, until {@link #forgetScan}.
+     */
+    final ReadResult.@Nullable Rows requireScan(byte[] fromKey, byte[] toKey, int maxRows) {
+        if (scanResult == null) {
+            beginWait();
+            shard.tenure.afterCommit(() -> shard.reader.scanRows(fromKey, toKey, maxRows, page -> {
+                scanResult = page;
+                endWait();
+            }));
+        }
+        return scanResult;
+    }
+
+    final void forgetScan() {
+        scanResult = null;
+    }
+
+    static TaskPointer parsePointer(ReadResult.Row row) {
+        return Row.parseValue(TaskPointer.parser(), row.value());
+    }
+
+    private <R extends Row> R requireRow(ByteString key, BiFunction<Shard, ByteString, R> factory) {
+        R row = shard.rows.acquireRow(key, factory);
+        pinnedRows.add(row);
+        if (!row.isLoaded) {
+            if (row.waiters == null) row.waiters = new ArrayList<>(1);
+            row.waiters.add(this);
+            beginWait();
+        }
+        return row;
+    }
+}

@@ -1,0 +1,85 @@
+package io.fenceq.core.shard;
+
+import com.google.common.collect.Iterables;
+import io.fenceq.core.common.Paging;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.GetOrderingKeyRequest;
+import io.fenceq.protocol.v1.OrderingKey;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.UpdateOrderingKeyResponse;
+import io.fenceq.store.ReadResult;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Inspects, pauses or resumes one ordering key. */
+final class OrderingKeyOperation extends RequestOperation {
+    OrderingKeyOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard, request, responder);
+    }
+
+    @Override
+    void run() {
+        QueuePartition partition = findPartitionOrReject();
+        if (partition == null) return;
+        Request clientRequest = request.getRequest();
+        String orderingKey = clientRequest.hasGetOrderingKey()
+                ? clientRequest.getGetOrderingKey().getOrderingKey()
+                : clientRequest.getUpdateOrderingKey().getOrderingKey();
+        long groupId = partition.getDescriptor().getGroup().getGroupId();
+        KeyRow key = requireKey(shard.resources.rowKeys.forOrderingKey(groupId, orderingKey));
+        if (isWaiting()) return;
+        if (clientRequest.hasGetOrderingKey()) {
+            describeKey(key, clientRequest.getGetOrderingKey());
+        } else {
+            shard.lifecycle.setKeyPaused(
+                    this, key, clientRequest.getUpdateOrderingKey().getPaused());
+            if (isWaiting()) return;
+            replyAfterCommit(
+                    Response.newBuilder().setUpdateOrderingKey(UpdateOrderingKeyResponse.getDefaultInstance()));
+        }
+    }
+
+    private void describeKey(KeyRow key, GetOrderingKeyRequest query) {
+        long afterTaskId = Math.max(Paging.parseTaskId(query.getPageToken()), key.record.getCurrentTaskId());
+        ReadResult.Rows page = requireScan(
+                RowKeys.forSuccessor(key.key, afterTaskId + 1),
+                RowKeys.forSuccessor(key.key, Long.MAX_VALUE),
+                Paging.getPageSize(query.getPageSize()));
+        if (page == null) return;
+        List<TaskRow> successors = requireTasks(page);
+        TaskRow current = key.hasCurrentTask() ? requireTask(key.record.getCurrentTaskRow()) : null;
+        if (isWaiting()) return;
+        OrderingKey.Builder result = OrderingKey.newBuilder()
+                .setStatus(getStatus(current))
+                .setPaused(key.record.getIsPaused())
+                .setSuccessorCount(key.record.getSuccessorCount());
+        if (current != null) result.setCurrentTask(TaskViews.createStatus(current));
+        for (TaskRow successor : successors) {
+            boolean isStillListed = successor.record.getIsSuccessor()
+                    && successor.record.getKeyRow().equals(key.key);
+            if (isStillListed) result.addSuccessors(TaskViews.createStatus(successor));
+        }
+        if (page.hasMore()) {
+            result.setNextPageToken(
+                    Long.toString(parsePointer(Iterables.getLast(page.rows())).getTaskId()));
+        }
+        replyAfterCommit(Response.newBuilder().setGetOrderingKey(result));
+    }
+
+    private OrderingKey.Status getStatus(@Nullable TaskRow current) {
+        if (current == null) return OrderingKey.Status.IDLE;
+        return switch (current.getState()) {
+            case WAITING -> OrderingKey.Status.KEY_PAUSED;
+            case LEASED -> OrderingKey.Status.RUNNING;
+            case DELAYED -> OrderingKey.Status.DELAYED;
+            case BLOCKED -> OrderingKey.Status.BLOCKED;
+            default ->
+                shard.getPartition(current).getSettings().getPaused()
+                        ? OrderingKey.Status.QUEUE_PAUSED
+                        : OrderingKey.Status.AWAITING_WORKER;
+        };
+    }
+}

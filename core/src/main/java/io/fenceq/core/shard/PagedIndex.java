@@ -1,0 +1,176 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.store.ReadResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The front of an index of any size, in memory. The index rows themselves are written by {@link TaskRow}.
+ *
+ * <p>Invariant: {@code window} holds every entry below {@code cursor}, except those that a caller has taken. An entry
+ * that is added below the cursor joins the window, and a window that grows too large lowers the cursor.
+ */
+final class PagedIndex {
+    private static final int MIN_PAGE_ROWS = 4;
+    private static final Comparator<TaskPointer> ORDER = (a, b) -> a.getDueMillis() == b.getDueMillis()
+            ? Long.compare(a.getTaskId(), b.getTaskId())
+            : Long.compare(a.getDueMillis(), b.getDueMillis());
+    private static final TaskPointer END = TaskPointer.newBuilder()
+            .setDueMillis(Long.MAX_VALUE)
+            .setTaskId(Long.MAX_VALUE)
+            .build();
+
+    /** The number of entries that a set of indexes may hold, beyond a minimal page each. */
+    static final class Budget {
+        private long remainingEntries;
+
+        Budget(long maxEntries) {
+            remainingEntries = maxEntries;
+        }
+    }
+
+    /** A page read, and the changes at or above the cursor that its result may or may not include. */
+    private static final class PageLoad {
+        final TreeMap<TaskPointer, Boolean> isPresentByEntry = new TreeMap<>(ORDER);
+        final List<Runnable> callbacks = new ArrayList<>();
+        // Changes from here on were not recorded, so the page is valid only below it.
+        TaskPointer limit = END;
+        boolean isVoid;
+    }
+
+    private final Shard shard;
+    private final Budget budget;
+    private final Function<TaskPointer, byte[]> toRowKey;
+    private final TreeSet<TaskPointer> window = new TreeSet<>(ORDER);
+    private TaskPointer cursor;
+    // The last commit that changes the index at or above the cursor. A page read must include it.
+    private long unpagedWriteSequence;
+    private int pageRows;
+    private @Nullable PageLoad load;
+
+    /** Creates the index of entries whose task IDs are all above {@code afterTaskId}. */
+    PagedIndex(Shard shard, Budget budget, Function<TaskPointer, byte[]> toRowKey, long afterTaskId, boolean isEmpty) {
+        this.shard = shard;
+        this.budget = budget;
+        this.toRowKey = toRowKey;
+        cursor = isEmpty ? END : TaskPointer.newBuilder().setTaskId(afterTaskId).build();
+        pageRows = getMinPageRows();
+    }
+
+    /** Returns whether the window holds all entries. */
+    boolean isComplete() {
+        return cursor.getTaskId() == END.getTaskId();
+    }
+
+    boolean isEmpty() {
+        return window.isEmpty() && isComplete();
+    }
+
+    /** Returns the first entry, or null if the index is empty or needs {@link #loadPage}. */
+    @Nullable
+    TaskPointer peekFirst() {
+        return window.isEmpty() ? null : window.first();
+    }
+
+    /** Takes the first entry out of the window. The caller adds it again unless its task leaves the index. */
+    @Nullable
+    TaskPointer takeFirst() {
+        TaskPointer first = window.pollFirst();
+        if (first != null) budget.remainingEntries++;
+        return first;
+    }
+
+    /** Returns whether the window is running low and the next page has not been requested. */
+    boolean needsPage() {
+        return load == null && !isComplete() && window.size() <= pageRows / 2;
+    }
+
+    /** Returns whether the entry is in the window. */
+    boolean add(TaskPointer entry) {
+        if (ORDER.compare(entry, cursor) >= 0) {
+            recordUnpagedChange(entry, true);
+            return false;
+        }
+        if (window.add(entry)) budget.remainingEntries--;
+        if (window.size() > 2 * getMaxPageRows()) {
+            cursor = window.last();
+            window.remove(cursor);
+            budget.remainingEntries++;
+            unpagedWriteSequence = shard.tenure.getOpenSequence();
+            if (load != null) load.isVoid = true;
+        }
+        return ORDER.compare(entry, cursor) < 0;
+    }
+
+    void remove(TaskPointer entry) {
+        if (ORDER.compare(entry, cursor) >= 0) recordUnpagedChange(entry, false);
+        else if (window.remove(entry)) budget.remainingEntries++;
+    }
+
+    /** Reads the page at the cursor, then calls {@code callback}. The window can still be empty by then. */
+    void loadPage(Runnable callback) {
+        if (load == null) {
+            var newLoad = new PageLoad();
+            load = newLoad;
+            if (unpagedWriteSequence <= shard.tenure.getConfirmedSequence()) readPage(newLoad);
+            else shard.tenure.afterCommit(() -> readPage(newLoad));
+        }
+        load.callbacks.add(callback);
+    }
+
+    /** Releases the window. The index is not used afterwards. */
+    void discard() {
+        budget.remainingEntries += window.size();
+        window.clear();
+        if (load != null) load.isVoid = true;
+    }
+
+    private void recordUnpagedChange(TaskPointer entry, boolean isPresent) {
+        unpagedWriteSequence = shard.tenure.getOpenSequence();
+        if (load == null || ORDER.compare(entry, load.limit) >= 0) return;
+        load.isPresentByEntry.put(entry, isPresent);
+        if (load.isPresentByEntry.size() > getMaxPageRows()) {
+            load.limit = load.isPresentByEntry.lastKey();
+            load.isPresentByEntry.remove(load.limit);
+        }
+    }
+
+    private void readPage(PageLoad pageLoad) {
+        pageRows = Math.min(2 * pageRows, getMaxPageRows());
+        shard.reader.scanRows(toRowKey.apply(cursor), toRowKey.apply(END), pageRows, page -> {
+            load = null;
+            if (!pageLoad.isVoid) mergePage(pageLoad, page);
+            pageLoad.callbacks.forEach(Runnable::run);
+        });
+    }
+
+    private void mergePage(PageLoad pageLoad, ReadResult.Rows page) {
+        TreeMap<TaskPointer, Boolean> isPresentByEntry = pageLoad.isPresentByEntry;
+        TaskPointer last = cursor;
+        for (ReadResult.Row row : page.rows()) {
+            last = Row.parseValue(TaskPointer.parser(), row.value());
+            isPresentByEntry.putIfAbsent(last, true);
+        }
+        TaskPointer pageEnd = page.hasMore()
+                ? last.toBuilder().setTaskId(last.getTaskId() + 1).build()
+                : END;
+        cursor = ORDER.compare(pageEnd, pageLoad.limit) < 0 ? pageEnd : pageLoad.limit;
+        isPresentByEntry.headMap(cursor).forEach((entry, isPresent) -> {
+            if (isPresent && window.add(entry)) budget.remainingEntries--;
+        });
+    }
+
+    private int getMinPageRows() {
+        return Math.min(MIN_PAGE_ROWS, shard.context.options.maxPageRows());
+    }
+
+    private int getMaxPageRows() {
+        return budget.remainingEntries > 0 ? shard.context.options.maxPageRows() : getMinPageRows();
+    }
+}

@@ -1,0 +1,237 @@
+package io.fenceq.core.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.SECOND;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.core.proto.PartitionStatus;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.protocol.v1.Partition;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.TaskCounts;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.Mutations;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of one queue: its descriptor, counts, watermarks and ready tasks. It stays in memory. */
+public final class QueuePartition extends Row {
+    private static final double MAX_BURST_SECONDS = 0.05;
+
+    private final long[] taskCounts = new long[TaskState.DEAD_LETTERED_VALUE + 1];
+    private final Timers.Timer rateTimer;
+    private QueueDescriptor descriptor;
+    private long storedVersion;
+    // Invariant: ackWatermark <= readWatermark, and they are equal if no task is unfinished. readWatermark is the ID of
+    // the last task decided. It leaves the owner only after its commit, and IDs increase in commit order, so no lower
+    // ID can become visible afterwards.
+    private long readWatermark;
+    private long ackWatermark;
+    private @Nullable PagedIndex readyTasks;
+    private long nextDispatchNanos;
+
+    QueuePartition(Shard shard, QueueDescriptor descriptor, boolean isStored) {
+        super(shard, ByteString.EMPTY);
+        this.descriptor = descriptor;
+        storedVersion = isStored ? descriptor.getVersion() : 0;
+        pinCount = 1;
+        rateTimer = shard.context.timers.create(this::reportReadyTasks);
+        nextDispatchNanos = shard.context.getNanos();
+    }
+
+    public String getQueueName() {
+        return descriptor.getName();
+    }
+
+    public int getShardId() {
+        return shard.getId();
+    }
+
+    public long getQueueId() {
+        return descriptor.getQueueId();
+    }
+
+    public long countTasks(TaskState state) {
+        return taskCounts[state.getNumber()];
+    }
+
+    /** Returns whether a task may be handed out now. If not, the shard's listener is told when that changes. */
+    public boolean isDispatchable() {
+        if (countTasks(TaskState.READY) == 0
+                || getSettings().getPaused()
+                || getReadyTasks().isEmpty()) return false;
+        if (getSettings().getMaxDispatchPerSecond() == 0 || shard.context.getNanos() >= nextDispatchNanos) return true;
+        rateTimer.scheduleBy(nextDispatchNanos);
+        return false;
+    }
+
+    /**
+     * Leases the oldest ready task of a dispatchable partition to {@code grant}. Returns false if the task's index page
+     * must be read first; the shard's listener is told when it has arrived.
+     */
+    public boolean leaseTask(LeaseGrant grant) {
+        PagedIndex index = getReadyTasks();
+        TaskPointer pointer = index.takeFirst();
+        if (index.needsPage()) index.loadPage(this::reportReadyTasks);
+        if (pointer == null) return false;
+        double rate =
+                getSettings().getMaxDispatchPerSecond() / descriptor.getGroup().getPartitionCount();
+        if (rate > 0) {
+            long burstStartNanos = shard.context.getNanos() - (long) (MAX_BURST_SECONDS * SECOND);
+            nextDispatchNanos = Math.max(nextDispatchNanos, burstStartNanos) + (long) (SECOND / rate);
+        }
+        grant.onReserved(pointer.getBodyBytes());
+        shard.execute(new LeaseOperation(this, pointer, grant));
+        return true;
+    }
+
+    QueueDescriptor getDescriptor() {
+        return descriptor;
+    }
+
+    QueueSettings getSettings() {
+        return descriptor.getSettings();
+    }
+
+    int getIndex() {
+        return Math.floorMod(
+                shard.getId() - descriptor.getGroup().getFirstShard(), shard.context.layout.getShardCount());
+    }
+
+    boolean acceptsTasks() {
+        return descriptor.getStatus() == QueueDescriptor.Status.ACTIVE;
+    }
+
+    void setDescriptor(QueueDescriptor newDescriptor) {
+        descriptor = newDescriptor;
+        nextDispatchNanos = shard.context.getNanos();
+        markChanged();
+        reportReadyTasks();
+    }
+
+    /** Returns whether the task is near the front. */
+    boolean addReadyTask(TaskPointer pointer) {
+        boolean isInWindow = getReadyTasks().add(pointer);
+        reportReadyTasks();
+        return isInWindow;
+    }
+
+    void removeReadyTask(TaskPointer pointer) {
+        getReadyTasks().remove(pointer);
+    }
+
+    /** Call after the task has joined or left the ready index. */
+    void moveTask(TaskState from, TaskState to) {
+        if (from != TaskState.TASK_STATE_UNSPECIFIED) taskCounts[from.getNumber()]--;
+        taskCounts[to.getNumber()]++;
+        if (!hasUnfinishedTasks()) ackWatermark = readWatermark;
+        markChanged();
+    }
+
+    boolean hasUnfinishedTasks() {
+        for (int state = TaskState.WAITING_VALUE; state <= TaskState.BLOCKED_VALUE; state++) {
+            if (taskCounts[state] != 0) return true;
+        }
+        return false;
+    }
+
+    long getReadWatermark() {
+        return readWatermark;
+    }
+
+    long getAckWatermark() {
+        return ackWatermark;
+    }
+
+    void advanceReadWatermark(long taskId) {
+        checkState(taskId > readWatermark, "taskId=%s is not above readWatermark=%s", taskId, readWatermark);
+        readWatermark = taskId;
+        markChanged();
+    }
+
+    void advanceAckWatermark(long taskId) {
+        checkState(taskId <= readWatermark, "ackWatermark=%s is above readWatermark=%s", taskId, readWatermark);
+        if (taskId <= ackWatermark) return;
+        ackWatermark = taskId;
+        markChanged();
+    }
+
+    PartitionStatus createStatus() {
+        return PartitionStatus.newBuilder()
+                .setVersion(descriptor.getVersion())
+                .setCounts(TaskCounts.newBuilder()
+                        .setWaiting(countTasks(TaskState.WAITING))
+                        .setReady(countTasks(TaskState.READY))
+                        .setLeased(countTasks(TaskState.LEASED))
+                        .setDelayed(countTasks(TaskState.DELAYED))
+                        .setBlocked(countTasks(TaskState.BLOCKED))
+                        .setCompleted(countTasks(TaskState.COMPLETED))
+                        .setCancelled(countTasks(TaskState.CANCELLED))
+                        .setDeadLettered(countTasks(TaskState.DEAD_LETTERED)))
+                .setPartition(Partition.newBuilder()
+                        .setOwner(shard.context.nodeName)
+                        .setShard(shard.getId())
+                        .setEpoch(shard.tenure.getEpoch())
+                        .setReadWatermark(readWatermark)
+                        .setAckWatermark(ackWatermark))
+                .build();
+    }
+
+    @Override
+    void decode(byte[] value) {
+        PartitionRecord record = parseValue(PartitionRecord.parser(), value);
+        for (int i = 0; i < record.getTaskCountsCount(); i++) taskCounts[i] = record.getTaskCounts(i);
+        readWatermark = record.getReadWatermark();
+        ackWatermark = record.getAckWatermark();
+    }
+
+    @Override
+    void encodeChanges(Mutations.Builder mutations) {
+        byte[] recordKey = RowKeys.forPartition(getQueueId(), RowKeys.RECORD_SUFFIX);
+        if (descriptor.getStatus() == QueueDescriptor.Status.DELETED) {
+            if (storedVersion == 0) return;
+            mutations.delete(RowKeys.forPartition(getQueueId(), RowKeys.DESCRIPTOR_SUFFIX));
+            mutations.delete(recordKey);
+            return;
+        }
+        if (storedVersion != descriptor.getVersion()) {
+            byte[] descriptorKey = RowKeys.forPartition(getQueueId(), RowKeys.DESCRIPTOR_SUFFIX);
+            mutations.put(descriptorKey, descriptor.toByteArray(), Mutations.NEVER_EXPIRES);
+            storedVersion = descriptor.getVersion();
+        }
+        var record =
+                PartitionRecord.newBuilder().setReadWatermark(readWatermark).setAckWatermark(ackWatermark);
+        for (long count : taskCounts) record.addTaskCounts(count);
+        mutations.put(recordKey, record.build().toByteArray(), Mutations.NEVER_EXPIRES);
+    }
+
+    @Override
+    int estimateBytes() {
+        return descriptor.getSerializedSize();
+    }
+
+    @Override
+    void onEvicted() {
+        rateTimer.cancel();
+        if (readyTasks != null) readyTasks.discard();
+    }
+
+    private void reportReadyTasks() {
+        if (shard.isOpen()) shard.listener.onTasksReady(this);
+    }
+
+    private PagedIndex getReadyTasks() {
+        if (readyTasks == null) {
+            byte table = RowKeys.getStateTable(TaskState.READY);
+            readyTasks = new PagedIndex(
+                    shard,
+                    shard.resources.readyBudget,
+                    pointer -> RowKeys.forPair(table, getQueueId(), pointer.getTaskId()),
+                    ackWatermark,
+                    countTasks(TaskState.READY) == 0);
+        }
+        return readyTasks;
+    }
+}

@@ -1,0 +1,111 @@
+package io.fenceq.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.common.Receipt;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.proto.TaskRecord.Outcome;
+import io.fenceq.protocol.v1.CompleteTaskResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ExtendLeaseRequest;
+import io.fenceq.protocol.v1.ExtendLeaseResponse;
+import io.fenceq.protocol.v1.FailTaskResponse;
+import io.fenceq.protocol.v1.ReleaseTaskResponse;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.function.Consumer;
+
+/** Completes, fails, releases or extends an attempt, after checking its receipt. */
+final class ReceiptOperation extends RequestOperation {
+    private final Request clientRequest;
+    private final Receipt receipt;
+
+    ReceiptOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard, request, responder);
+        clientRequest = request.getRequest();
+        receipt = requireNonNull(Receipt.parse(Receipt.getText(clientRequest)));
+    }
+
+    @Override
+    void run() {
+        if (receipt.tenureEpoch() > shard.tenure.getTenureEpoch()) {
+            // A later owner issued the receipt, so this commit is fenced and the gateway retries. Otherwise it is
+            // forged.
+            failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
+            return;
+        }
+        TaskRow task = requireTask(receipt.taskRow());
+        if (isWaiting()) return;
+        Outcome outcome = task.record.getOutcome();
+        if (!task.exists()) {
+            failAfterCommit(ErrorCode.TASK_NOT_FOUND, "receipt names no known task: taskId=" + receipt.taskId());
+        } else if (task.record.getTaskId() != receipt.taskId() || task.record.getAttempt() != receipt.attempt()) {
+            rejectStale(ErrorCode.STALE_ATTEMPT, "is superseded by attempt=" + task.record.getAttempt());
+        } else if (outcome == getRequestedOutcome() && outcome != Outcome.OPEN) {
+            replyWithOutcome(true);
+        } else if (outcome != Outcome.OPEN) {
+            rejectStale(ErrorCode.STALE_ATTEMPT, "has ended; the task is " + task.getState());
+        } else if (task.record.getLeaseSecret() != receipt.secret()) {
+            failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
+        } else if (clientRequest.hasExtendLease()) {
+            extendLease(task, clientRequest.getExtendLease());
+        } else if (receipt.tenureEpoch() < shard.tenure.getTenureEpoch()) {
+            rejectStale(
+                    ErrorCode.STALE_EPOCH, "is from an earlier owner; extend the lease to exchange it, then repeat");
+        } else {
+            endAttempt(task);
+        }
+    }
+
+    private Outcome getRequestedOutcome() {
+        return switch (clientRequest.getOperationCase()) {
+            case COMPLETE_TASK -> Outcome.COMPLETED;
+            case FAIL_TASK -> Outcome.FAILED;
+            case RELEASE_TASK -> Outcome.RELEASED;
+            default -> Outcome.OPEN;
+        };
+    }
+
+    private void endAttempt(TaskRow task) {
+        switch (getRequestedOutcome()) {
+            case COMPLETED -> shard.lifecycle.completeAttempt(this, task);
+            case FAILED -> shard.lifecycle.failAttempt(this, task, clientRequest.getFailTask());
+            default ->
+                shard.lifecycle.releaseAttempt(
+                        this, task, clientRequest.getReleaseTask().getDelayMillis());
+        }
+        if (!isWaiting()) replyWithOutcome(false);
+    }
+
+    private void replyWithOutcome(boolean isRepeat) {
+        Response.Builder response = Response.newBuilder();
+        replyAfterCommit(
+                switch (getRequestedOutcome()) {
+                    case COMPLETED ->
+                        response.setCompleteTask(
+                                CompleteTaskResponse.newBuilder().setDuplicate(isRepeat));
+                    case FAILED -> response.setFailTask(FailTaskResponse.getDefaultInstance());
+                    default -> response.setReleaseTask(ReleaseTaskResponse.getDefaultInstance());
+                });
+    }
+
+    private void extendLease(TaskRow task, ExtendLeaseRequest extension) {
+        if (extension.getReturnTask()) task.requireBody(this);
+        if (isWaiting()) return;
+        long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.getLeaseMillis();
+        shard.lifecycle.extendLease(task, leaseMillis);
+        var response = ExtendLeaseResponse.newBuilder()
+                .setReceipt(task.formatReceipt())
+                .setLeaseMillis(leaseMillis);
+        if (extension.getReturnTask()) response.setTask(TaskViews.createLeasedTask(task, leaseMillis));
+        replyAfterCommit(Response.newBuilder().setExtendLease(response));
+    }
+
+    private void rejectStale(ErrorCode code, String reason) {
+        shard.context.metrics.increment(Counter.STALE_RECEIPTS);
+        failAfterCommit(
+                code, "receipt of taskId=" + receipt.taskId() + ", attempt=" + receipt.attempt() + " " + reason);
+    }
+}

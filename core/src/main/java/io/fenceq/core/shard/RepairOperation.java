@@ -1,0 +1,110 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.RepairTaskRequest;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SuccessorAction;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.ReadResult;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's retry, cancellation or redrive of one task. */
+final class RepairOperation extends TaskKeyOperation {
+    private static final int MAX_CANCELLED_SUCCESSORS = 1_000;
+
+    private final RepairTaskRequest repair;
+    private long scannedSuccessorVersion = -1;
+
+    RepairOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard, request, responder, request.getRequest().getRepairTask().getTaskKey());
+        repair = request.getRequest().getRepairTask();
+    }
+
+    @Override
+    void runOnTask(QueuePartition partition, TaskRow task) {
+        String conflict = findConflict(task);
+        if (conflict != null) {
+            failAfterCommit(
+                    ErrorCode.TASK_STATE_CONFLICT,
+                    "taskKey=" + taskKey + " is " + task.getState() + " with taskId=" + task.record.getTaskId() + "; "
+                            + conflict);
+            return;
+        }
+        if (!partition.acceptsTasks()) {
+            reject(ShardResponse.Rejection.PARTITION_OUTDATED);
+            return;
+        }
+        switch (repair.getAction()) {
+            case RETRY -> shard.lifecycle.retryTask(this, task, repair.getReason());
+            case REDRIVE -> shard.lifecycle.redriveTask(this, task, repair.getReason());
+            default -> {
+                if (!cancelTask(task)) return;
+            }
+        }
+        if (isWaiting()) return;
+        replyAfterCommit(Response.newBuilder().setRepairTask(TaskViews.createStatus(task, partition, taskKey)));
+    }
+
+    private @Nullable String findConflict(TaskRow task) {
+        TaskState state = task.getState();
+        if (repair.hasExpectedTaskId() && repair.getExpectedTaskId() != task.record.getTaskId()) {
+            return "expectedTaskId=" + repair.getExpectedTaskId();
+        }
+        if (repair.hasExpectedState() && repair.getExpectedState() != state) {
+            return "expectedState=" + repair.getExpectedState();
+        }
+        if (repair.hasOrderingKey()
+                && !TaskRow.isRetired(task.record)
+                && !repair.getOrderingKey().equals(task.record.getOrderingKey())) {
+            return "it does not have orderingKey=" + repair.getOrderingKey();
+        }
+        return switch (repair.getAction()) {
+            case RETRY ->
+                state == TaskState.BLOCKED || (state == TaskState.DELAYED && task.record.getAttempt() > 0)
+                        ? null
+                        : "only a task that is blocked or awaits a retry can be retried";
+            case REDRIVE -> state == TaskState.DEAD_LETTERED ? null : "only a dead-lettered task can be redriven";
+            default ->
+                state == TaskState.LEASED || TaskRow.isRetired(task.record)
+                        ? "a leased, completed or cancelled task cannot be cancelled"
+                        : null;
+        };
+    }
+
+    /** Returns false if the operation waits or has failed. */
+    private boolean cancelTask(TaskRow task) {
+        boolean hasPosition = task.hasOrderingKey() && task.getState() != TaskState.DEAD_LETTERED;
+        boolean canCancel = hasPosition && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS
+                ? cancelSuccessors(task)
+                : shard.lifecycle.requireKeyRelease(this, task);
+        if (canCancel) shard.lifecycle.cancelTask(task, repair.getReason());
+        return canCancel;
+    }
+
+    private boolean cancelSuccessors(TaskRow task) {
+        KeyRow key = requireKey(task.record.getKeyRow());
+        if (isWaiting()) return false;
+        if (scannedSuccessorVersion != key.getSuccessorVersion()) forgetScan();
+        scannedSuccessorVersion = key.getSuccessorVersion();
+        ReadResult.Rows page = requireScan(
+                RowKeys.forSuccessor(key.key, task.record.getTaskId() + 1),
+                RowKeys.forSuccessor(key.key, Long.MAX_VALUE),
+                MAX_CANCELLED_SUCCESSORS + 1);
+        if (page == null) return false;
+        if (page.rows().size() > MAX_CANCELLED_SUCCESSORS) {
+            failAfterCommit(
+                    ErrorCode.TASK_STATE_CONFLICT,
+                    "taskKey=" + taskKey + " has more than " + MAX_CANCELLED_SUCCESSORS
+                            + " successors; pause its ordering key and cancel the key's waiting tasks by filter first");
+            return false;
+        }
+        List<TaskRow> successors = requireTasks(page);
+        if (isWaiting()) return false;
+        for (TaskRow successor : successors) shard.lifecycle.cancelTask(successor, repair.getReason());
+        return true;
+    }
+}

@@ -1,0 +1,72 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.proto.ShardResponse.Rejection;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An operation that answers a gateway's request exactly once. */
+abstract class RequestOperation extends Operation {
+    final ShardRequest request;
+    private final Consumer<ShardResponse.Builder> responder;
+
+    RequestOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard);
+        this.request = request;
+        this.responder = responder;
+    }
+
+    /** Answers once everything decided so far is committed, which also proves that no other owner has taken over. */
+    final void replyAfterCommit(ShardResponse.Builder response) {
+        shard.tenure.afterCommit(new Tenure.CommitCallback() {
+            @Override
+            public void onCommitted() {
+                replyNow(response);
+            }
+
+            @Override
+            public void onAbandoned(boolean wasSent) {
+                reject(wasSent ? Rejection.IN_DOUBT : Rejection.NOT_OWNER);
+            }
+        });
+    }
+
+    final void replyAfterCommit(Response.Builder response) {
+        replyAfterCommit(ShardResponse.newBuilder().setResponse(response));
+    }
+
+    final void failAfterCommit(ErrorCode code, String detail) {
+        replyAfterCommit(Response.newBuilder().setProblem(Problems.create(code, detail)));
+    }
+
+    /** Only for an answer that no later owner can contradict. */
+    final void replyNow(ShardResponse.Builder response) {
+        responder.accept(response.setTenureEpoch(shard.tenure.getTenureEpoch()));
+    }
+
+    /** Only for a retryable error of an operation that changed nothing. */
+    final void failNow(ErrorCode code, String detail) {
+        replyNow(ShardResponse.newBuilder().setResponse(Problems.createResponse(code, detail)));
+    }
+
+    final void reject(Rejection rejection) {
+        replyNow(ShardResponse.newBuilder().setRejection(rejection));
+    }
+
+    /** Returns the partition of the request's queue, or rejects the request and returns null. */
+    final @Nullable QueuePartition findPartitionOrReject() {
+        QueuePartition partition = shard.findPartition(request.getQueueIds(0));
+        if (partition == null) reject(Rejection.PARTITION_OUTDATED);
+        return partition;
+    }
+
+    @Override
+    final void onAborted() {
+        reject(Rejection.NOT_OWNER);
+    }
+}

@@ -1,0 +1,24 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import java.util.function.Consumer;
+
+/** Maps each kind of request to its operation. */
+final class RequestOperations {
+    private RequestOperations() {}
+
+    static RequestOperation create(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        if (request.hasSyncPartition()) return new SyncPartitionOperation(shard, request, responder);
+        if (request.hasScanTasks()) return new ScanTasksOperation(shard, request, responder);
+        return switch (request.getRequest().getOperationCase()) {
+            case ENQUEUE_TASK, ENQUEUE_TASKS -> new EnqueueOperation(shard, request, responder);
+            case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE ->
+                new ReceiptOperation(shard, request, responder);
+            case GET_TASK -> new GetTaskOperation(shard, request, responder);
+            case REPAIR_TASK -> new RepairOperation(shard, request, responder);
+            case GET_ORDERING_KEY, UPDATE_ORDERING_KEY -> new OrderingKeyOperation(shard, request, responder);
+            default -> new CatalogOperation(shard, request, responder);
+        };
+    }
+}

@@ -1,0 +1,68 @@
+package io.fenceq.core.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.fenceq.store.Mutations;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store row in memory, present or absent, with every decided change applied.
+ *
+ * <p>Invariant: a row is pinned while it is being read, and from a change until that change's commit is confirmed. So
+ * the store is current for every row that is not in memory, and no read can be overtaken by a write to its row.
+ */
+abstract class Row {
+    final Shard shard;
+    final ByteString key;
+
+    // Maintained by RowCache and CacheBudget.
+    boolean isLoaded;
+    int pinCount;
+    long writeSequence;
+
+    @Nullable
+    List<Operation> waiters;
+
+    @Nullable
+    Row older;
+
+    @Nullable
+    Row newer;
+
+    int cachedBytes;
+
+    Row(Shard shard, ByteString key) {
+        this.shard = shard;
+        this.key = key;
+    }
+
+    /** Sets the state from the stored value. A new row is absent. */
+    abstract void decode(byte[] value);
+
+    /** Writes the changes since the last call. */
+    abstract void encodeChanges(Mutations.Builder mutations);
+
+    abstract int estimateBytes();
+
+    /** Returns whether the row is likely to be used again soon. Other rows leave memory as soon as they are unpinned. */
+    boolean isWorthCaching() {
+        return true;
+    }
+
+    void onEvicted() {}
+
+    /** Call with every change. */
+    final void markChanged() {
+        shard.rows.markChanged(this);
+    }
+
+    static <M> M parseValue(Parser<M> parser, byte[] value) {
+        try {
+            return parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the store returned a corrupt row of " + value.length + " bytes", e);
+        }
+    }
+}

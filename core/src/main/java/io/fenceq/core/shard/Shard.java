@@ -1,0 +1,223 @@
+package io.fenceq.core.shard;
+
+import static io.fenceq.core.common.Context.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.lease.ShardReader;
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one shard during one tenure, and the scheduling of the operations on it. */
+public final class Shard {
+    /** How long a request may wait for store reads before it is refused. */
+    private static final long MAX_READ_WAIT = 3 * SECOND;
+
+    final Context context;
+    final ShardResources resources;
+    final ShardListener listener;
+    final Tenure tenure;
+    final ShardReader reader;
+    final RowCache rows;
+    final TaskDeadlines deadlines;
+    final TaskLifecycle lifecycle;
+
+    private final Map<Long, QueuePartition> partitionsByQueueId = new LinkedHashMap<>();
+    // Oldest first. Enqueues are decided in arrival order, so they also wait for each other's reads.
+    private final Set<Operation> waitingOperations = new LinkedHashSet<>();
+    private final ArrayDeque<EnqueueOperation> waitingEnqueues = new ArrayDeque<>();
+    private final Timers.Timer readWaitTimer;
+    private boolean isFormatStored;
+    private boolean isLoaded;
+    private boolean isClosed;
+
+    /** Takes over a shard whose lease was just acquired. Call {@link #load} next. */
+    public Shard(ShardResources resources, int id, LeaseRecord lease, ShardListener listener) {
+        this.resources = resources;
+        this.listener = listener;
+        context = resources.context;
+        isFormatStored = lease.lastSequence() > 0;
+        tenure = new Tenure(context, resources.pipelines, id, lease, new TenureListener());
+        reader = new ShardReader(resources.pipelines, tenure);
+        rows = new RowCache(this, resources.cacheBudget);
+        lifecycle = new TaskLifecycle(this);
+        deadlines = new TaskDeadlines(this, !isFormatStored);
+        readWaitTimer = context.timers.create(this::expireWaitingRequests);
+    }
+
+    public void load() {
+        if (isFormatStored) new ShardLoader(this).start();
+        else open();
+    }
+
+    public int getId() {
+        return tenure.getShard();
+    }
+
+    public boolean isOpen() {
+        return isLoaded && !isClosed;
+    }
+
+    public Collection<QueuePartition> getPartitions() {
+        return partitionsByQueueId.values();
+    }
+
+    /** Starts a request on an open shard, and calls {@code responder} once. */
+    public void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        RequestOperation operation = RequestOperations.create(this, request, responder);
+        if (operation instanceof EnqueueOperation enqueue) {
+            enqueue.requireRows();
+            waitingEnqueues.add(enqueue);
+            runEnqueues();
+        } else {
+            execute(operation);
+        }
+        if (!operation.isEnded()) readWaitTimer.scheduleBy(operation.startNanos + MAX_READ_WAIT);
+    }
+
+    /** Sends a notice of each lease of {@code sessionIds}, and of each lease handed out through {@code gateways}. */
+    public void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
+        deadlines.sendLeaseNotices(sessionIds, gateways);
+    }
+
+    /** Finds out whether another owner has taken the shard. */
+    public void verifyOwnership() {
+        tenure.renewLease();
+    }
+
+    /** Gives the shard up. Calls {@code onFinished} once the decided changes are committed or fenced. */
+    public void handOver(Runnable onFinished) {
+        close();
+        tenure.afterCommit(new Tenure.CommitCallback() {
+            @Override
+            public void onCommitted() {
+                onFinished.run();
+            }
+
+            @Override
+            public void onAbandoned(boolean wasSent) {
+                onFinished.run();
+            }
+        });
+    }
+
+    void open() {
+        isLoaded = true;
+        getPartitions().forEach(listener::onPartitionAdded);
+        deadlines.start();
+        listener.onOpened(this);
+    }
+
+    @Nullable
+    QueuePartition findPartition(long queueId) {
+        return partitionsByQueueId.get(queueId);
+    }
+
+    /** Returns the partition of an unfinished or dead-lettered task. */
+    QueuePartition getPartition(TaskRow task) {
+        return requireNonNull(partitionsByQueueId.get(task.record.getQueueId()));
+    }
+
+    void addPartition(QueuePartition partition) {
+        partitionsByQueueId.put(partition.getQueueId(), partition);
+        if (isLoaded) listener.onPartitionAdded(partition);
+    }
+
+    void removePartition(QueuePartition partition) {
+        partitionsByQueueId.remove(partition.getQueueId());
+        partition.onEvicted();
+        if (isLoaded) listener.onPartitionRemoved(partition);
+    }
+
+    void execute(Operation operation) {
+        if (!runOperation(operation)) waitingOperations.add(operation);
+    }
+
+    void resume(Operation operation) {
+        if (operation instanceof EnqueueOperation) runEnqueues();
+        else if (runOperation(operation)) waitingOperations.remove(operation);
+    }
+
+    private boolean runOperation(Operation operation) {
+        operation.run();
+        if (operation.isWaiting()) return false;
+        operation.end();
+        tenure.sealBatchIfFull();
+        return true;
+    }
+
+    private void runEnqueues() {
+        while (!waitingEnqueues.isEmpty() && !waitingEnqueues.element().isWaiting()) {
+            if (runOperation(waitingEnqueues.element())) waitingEnqueues.remove();
+        }
+    }
+
+    private void expireWaitingRequests() {
+        waitingOperations.removeIf(operation -> operation instanceof RequestOperation request && expireIfDue(request));
+        while (!waitingEnqueues.isEmpty() && expireIfDue(waitingEnqueues.element())) waitingEnqueues.remove();
+        runEnqueues();
+    }
+
+    private boolean expireIfDue(RequestOperation operation) {
+        long deadlineNanos = operation.startNanos + MAX_READ_WAIT;
+        if (context.getNanos() < deadlineNanos) {
+            readWaitTimer.scheduleBy(deadlineNanos);
+            return false;
+        }
+        operation.end();
+        operation.failNow(ErrorCode.UNAVAILABLE, "the store did not answer a read of shard " + getId() + " in time");
+        return true;
+    }
+
+    private void close() {
+        if (isClosed) return;
+        isClosed = true;
+        readWaitTimer.cancel();
+        reader.close();
+        rows.close();
+        waitingOperations.addAll(waitingEnqueues);
+        for (Operation operation : waitingOperations) {
+            operation.end();
+            operation.onAborted();
+        }
+        waitingOperations.clear();
+        waitingEnqueues.clear();
+        deadlines.close();
+        List.copyOf(getPartitions()).forEach(this::removePartition);
+    }
+
+    private final class TenureListener implements Tenure.Listener {
+        @Override
+        public void encodeChanges(Mutations.Builder mutations) {
+            if (!isFormatStored) {
+                var format = FormatRecord.newBuilder()
+                        .setVersion(RowKeys.FORMAT_VERSION)
+                        .build();
+                mutations.put(RowKeys.forTable(RowKeys.FORMAT), format.toByteArray(), Mutations.NEVER_EXPIRES);
+                isFormatStored = true;
+            }
+            rows.encodeChanges(mutations);
+        }
+
+        @Override
+        public void onFenced() {
+            close();
+            listener.onFenced(Shard.this);
+        }
+    }
+}

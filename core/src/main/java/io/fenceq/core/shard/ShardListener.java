@@ -1,0 +1,22 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.proto.SessionNotice;
+
+/** What a shard tells its broker. */
+public interface ShardListener {
+    /** The shard has loaded its partitions and accepts requests. */
+    void onOpened(Shard shard);
+
+    /** Another owner has taken the shard, which is now closed. */
+    void onFenced(Shard shard);
+
+    void onPartitionAdded(QueuePartition partition);
+
+    void onPartitionRemoved(QueuePartition partition);
+
+    /** {@link QueuePartition#isDispatchable} may have changed, or an index page has arrived. */
+    void onTasksReady(QueuePartition partition);
+
+    /** A committed lease whose hand-out may have been lost. */
+    void onLeaseNotice(SessionNotice notice);
+}

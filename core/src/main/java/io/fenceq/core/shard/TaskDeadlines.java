@@ -1,0 +1,163 @@
+package io.fenceq.core.shard;
+
+import static io.fenceq.core.common.Context.SECOND;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.SessionNotice;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.protocol.v1.LeaseNotice;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** A shard's leased and delayed tasks, the changes that are due at their deadlines, and the saving of shard time. */
+final class TaskDeadlines {
+    private static final int MAX_PENDING_EXPIRATIONS = 512;
+    private static final long BUSY_RENEWAL_INTERVAL = SECOND;
+    private static final long IDLE_RENEWAL_INTERVAL = 10 * SECOND;
+
+    private final Shard shard;
+    private final Timers.Timer deadlineTimer;
+    private final Timers.Timer renewalTimer;
+    private final PagedIndex delayedTasks;
+    // Pinned. A task is removed before its deadline changes.
+    private final TreeSet<TaskRow> leases = new TreeSet<>((a, b) -> {
+        int order = Long.compare(a.record.getDeadlineMillis(), b.record.getDeadlineMillis());
+        return order != 0 ? order : Long.compare(a.record.getTaskId(), b.record.getTaskId());
+    });
+    private int pendingExpirationCount;
+
+    TaskDeadlines(Shard shard, boolean isShardEmpty) {
+        this.shard = shard;
+        deadlineTimer = shard.context.timers.create(this::startDueOperations);
+        renewalTimer = shard.context.timers.create(this::renewShardLease);
+        delayedTasks = new PagedIndex(
+                shard,
+                shard.resources.timerBudget,
+                pointer -> RowKeys.forPair(RowKeys.TIMER, pointer.getDueMillis(), pointer.getTaskId()),
+                0,
+                isShardEmpty);
+    }
+
+    void start() {
+        startDueOperations();
+        scheduleRenewal();
+    }
+
+    void close() {
+        deadlineTimer.cancel();
+        renewalTimer.cancel();
+        delayedTasks.discard();
+        shard.resources.leaseCount -= leases.size();
+        leases.clear();
+    }
+
+    void addLease(TaskRow task) {
+        if (!leases.add(task)) return;
+        shard.rows.pin(task);
+        shard.resources.leaseCount++;
+        wakeBy(task.record.getDeadlineMillis());
+    }
+
+    void removeLease(TaskRow task) {
+        if (!leases.remove(task)) return;
+        shard.rows.unpin(task);
+        shard.resources.leaseCount--;
+    }
+
+    /** Returns whether the task is among the next to become due. */
+    boolean addDelayedTask(TaskRow task) {
+        boolean isInWindow = delayedTasks.add(task.getTimerPointer());
+        wakeBy(task.record.getDeadlineMillis());
+        return isInWindow;
+    }
+
+    void removeDelayedTask(TaskRow task) {
+        delayedTasks.remove(task.getTimerPointer());
+    }
+
+    void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
+        for (TaskRow task : leases) {
+            if (sessionIds.contains(task.record.getSessionId()) || gateways.contains(task.gatewayIncarnation)) {
+                sendLeaseNotice(task);
+            }
+        }
+    }
+
+    void sendLeaseNotice(TaskRow task) {
+        QueuePartition partition = shard.getPartition(task);
+        SessionNotice notice = SessionNotice.newBuilder()
+                .setSessionId(task.record.getSessionId())
+                .setShard(shard.getId())
+                .setTenureEpoch(shard.tenure.getTenureEpoch())
+                .setNotice(LeaseNotice.newBuilder()
+                        .setQueue(partition.getQueueName())
+                        .setPartition(partition.getIndex())
+                        .setTaskId(task.record.getTaskId())
+                        .setAttempt(task.record.getAttempt())
+                        .setReceipt(task.formatReceipt()))
+                .build();
+        shard.tenure.afterCommit(() -> shard.listener.onLeaseNotice(notice));
+    }
+
+    private void wakeBy(long shardTimeMillis) {
+        deadlineTimer.scheduleBy(shard.tenure.toBrokerNanos(shardTimeMillis));
+    }
+
+    private void startDueOperations() {
+        long nowMillis = shard.tenure.getShardTimeMillis();
+        int remainingCount = MAX_PENDING_EXPIRATIONS - pendingExpirationCount;
+        for (; remainingCount > 0 && !leases.isEmpty(); remainingCount--) {
+            TaskRow task = leases.first();
+            if (task.record.getDeadlineMillis() > nowMillis) break;
+            shard.execute(new Expiration(task.key));
+            // An expiration that waits for a read has pinned the task; it must not be started twice.
+            if (task.getState() == TaskState.LEASED) removeLease(task);
+        }
+        for (; remainingCount > 0; remainingCount--) {
+            TaskPointer first = delayedTasks.peekFirst();
+            if (first == null || first.getDueMillis() > nowMillis) break;
+            delayedTasks.takeFirst();
+            shard.execute(new Expiration(first.getTaskRow()));
+        }
+        if (delayedTasks.needsPage()) delayedTasks.loadPage(() -> deadlineTimer.scheduleWithin(0));
+        if (pendingExpirationCount == MAX_PENDING_EXPIRATIONS) return;
+        if (!leases.isEmpty()) wakeBy(leases.first().record.getDeadlineMillis());
+        TaskPointer next = delayedTasks.peekFirst();
+        if (next != null) wakeBy(next.getDueMillis());
+    }
+
+    private void renewShardLease() {
+        long intervalNanos = leases.isEmpty() && delayedTasks.isEmpty() ? IDLE_RENEWAL_INTERVAL : BUSY_RENEWAL_INTERVAL;
+        long idleNanos = shard.context.getNanos() - shard.tenure.getLastSealNanos();
+        if (idleNanos > intervalNanos - BUSY_RENEWAL_INTERVAL / 2) shard.tenure.renewLease();
+        scheduleRenewal();
+    }
+
+    /** All shards of a broker renew at the same instant, and so in one store request per group. */
+    private void scheduleRenewal() {
+        renewalTimer.scheduleBy((shard.context.getNanos() / BUSY_RENEWAL_INTERVAL + 1) * BUSY_RENEWAL_INTERVAL);
+    }
+
+    /** Ends a task's lease or delay, unless the task has changed meanwhile. */
+    private final class Expiration extends Operation {
+        private final ByteString taskRow;
+
+        Expiration(ByteString taskRow) {
+            super(TaskDeadlines.this.shard);
+            this.taskRow = taskRow;
+            pendingExpirationCount++;
+        }
+
+        @Override
+        void run() {
+            TaskRow task = requireTask(taskRow);
+            if (!isWaiting() && task.record.getDeadlineMillis() <= shard.tenure.getShardTimeMillis()) {
+                if (task.getState() == TaskState.LEASED) shard.lifecycle.expireLease(this, task);
+                else if (task.getState() == TaskState.DELAYED) shard.lifecycle.endDelay(this, task);
+            }
+            if (!isWaiting() && pendingExpirationCount-- == MAX_PENDING_EXPIRATIONS) deadlineTimer.scheduleWithin(0);
+        }
+    }
+}

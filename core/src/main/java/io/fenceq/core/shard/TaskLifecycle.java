@@ -1,0 +1,334 @@
+package io.fenceq.core.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.proto.Pull;
+import io.fenceq.core.proto.TaskBody;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.proto.TaskRecord.Outcome;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.FailTaskRequest;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.Mutations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every transition of a task, and the order of each ordering key.
+ *
+ * <p>Invariant: of the unfinished tasks of one key, only the key's current task is in a state other than WAITING, and
+ * only finishing it makes the next one current.
+ *
+ * <p>A method that takes an {@link Operation} requires the further rows that it needs. If the operation is waiting
+ * afterwards, the method has changed nothing.
+ */
+final class TaskLifecycle {
+    private static final int MAX_HISTORY_EVENTS = 16;
+    private static final int MAX_DETAIL_CODE_POINTS = 512;
+    private static final int MAX_BACKOFF_DOUBLINGS = 24;
+
+    private final Shard shard;
+
+    TaskLifecycle(Shard shard) {
+        this.shard = shard;
+    }
+
+    /** Creates a task in a row that is absent or expired. The caller has required {@code keyRow}, unless it is empty. */
+    void createTask(
+            TaskRow task, QueuePartition partition, EnqueueTaskRequest request, long contentDigest, ByteString keyRow) {
+        TaskBody.Builder body = TaskBody.newBuilder().setPayload(request.getPayload());
+        if (request.getHeadersCount() > 0) body.putAllHeaders(request.getHeadersMap());
+        task.body = body.build();
+        task.record
+                .clear()
+                .setQueueId(partition.getQueueId())
+                .setTaskKey(request.getTaskKey())
+                .setContentDigest(contentDigest)
+                .setKeyRow(keyRow)
+                .setBodyBytes(task.body.getSerializedSize())
+                .setEnqueuedAt(shard.context.getWallMillis())
+                .setRunAt(request.getRunAt());
+        if (request.hasOrderingKey()) task.record.setOrderingKey(request.getOrderingKey());
+        append(task, toDeadline(request.getDelayMillis()));
+        shard.context.metrics.increment(Counter.ENQUEUED_TASKS);
+    }
+
+    void startAttempt(TaskRow task, Pull pull) {
+        checkState(task.getState() == TaskState.READY, "leasing a task in state %s", task.getState());
+        long leaseMillis = pull.getLeaseMillis() > 0
+                ? pull.getLeaseMillis()
+                : getSettings(task).getLeaseMillis();
+        task.record
+                .setAttempt(task.record.getAttempt() + 1)
+                .setOutcome(Outcome.OPEN)
+                .setLeaseSecret(shard.context.random.nextLong())
+                .setSessionId(pull.getSessionId())
+                .setLeaseMillis(leaseMillis);
+        addEvent(task, TaskEvent.newBuilder().setType(TaskEvent.Type.LEASED).setActor(pull.getWorkerId()));
+        extendLease(task, leaseMillis);
+        shard.context.metrics.increment(Counter.LEASED_TASKS);
+    }
+
+    /** Sets the deadline of an open attempt, and restores its lease if that has expired. */
+    void extendLease(TaskRow task, long leaseMillis) {
+        setState(task, TaskState.LEASED, toDeadline(leaseMillis));
+    }
+
+    void completeAttempt(Operation operation, TaskRow task) {
+        if (!requireKeyRelease(operation, task)) return;
+        task.record.setOutcome(Outcome.COMPLETED);
+        addEvent(task, TaskEvent.Type.COMPLETED, "");
+        retire(task, TaskState.COMPLETED);
+        shard.tenure.recordCompletion();
+        shard.context.metrics.increment(Counter.COMPLETED_TASKS);
+    }
+
+    void failAttempt(Operation operation, TaskRow task, FailTaskRequest request) {
+        boolean isFinal = request.getPermanent() || isLastAttempt(task);
+        if (!requireFailure(operation, task, isFinal)) return;
+        task.record.setOutcome(Outcome.FAILED);
+        addEvent(task, TaskEvent.Type.FAILED, request.getError());
+        long delayMillis = request.hasRetryDelayMillis() ? request.getRetryDelayMillis() : drawBackoffMillis(task);
+        recordFailure(task, isFinal, delayMillis);
+        shard.context.metrics.increment(Counter.FAILED_ATTEMPTS);
+    }
+
+    void releaseAttempt(Operation operation, TaskRow task, long delayMillis) {
+        if (!requireKey(operation, task)) return;
+        task.record.setOutcome(Outcome.RELEASED);
+        addEvent(task, TaskEvent.Type.RELEASED, "");
+        makeRunnable(task, toDeadline(delayMillis));
+    }
+
+    /** The task keeps its key and its position. Its attempt stays open until the next begins, or the task is blocked. */
+    void expireLease(Operation operation, TaskRow task) {
+        boolean isFinal = isLastAttempt(task);
+        if (!requireFailure(operation, task, isFinal)) return;
+        if (isFinal) task.record.setOutcome(Outcome.CLOSED);
+        addEvent(task, TaskEvent.Type.EXPIRED, "");
+        recordFailure(task, isFinal, 0);
+        shard.context.metrics.increment(Counter.EXPIRED_LEASES);
+    }
+
+    void endDelay(Operation operation, TaskRow task) {
+        if (requireKey(operation, task)) makeRunnable(task, 0);
+    }
+
+    void retryTask(Operation operation, TaskRow task, String reason) {
+        if (!requireKey(operation, task)) return;
+        task.record.clearFailureCount();
+        addEvent(task, TaskEvent.Type.RETRIED, reason);
+        makeRunnable(task, 0);
+    }
+
+    /** The caller has called {@link #requireKeyRelease}, or has already cancelled every successor. */
+    void cancelTask(TaskRow task, String reason) {
+        if (task.record.getOutcome() == Outcome.OPEN) task.record.setOutcome(Outcome.CLOSED);
+        addEvent(task, TaskEvent.Type.CANCELLED, reason);
+        retire(task, TaskState.CANCELLED);
+    }
+
+    void redriveTask(Operation operation, TaskRow task, String reason) {
+        task.requireBody(operation);
+        if (!requireKey(operation, task)) return;
+        task.record.clearFailureCount().setOutcome(Outcome.CLOSED);
+        addEvent(task, TaskEvent.Type.REDRIVEN, reason);
+        append(task, 0);
+    }
+
+    void setKeyPaused(Operation operation, KeyRow key, boolean isPaused) {
+        TaskRow current = key.hasCurrentTask() ? operation.requireTask(key.record.getCurrentTaskRow()) : null;
+        if (operation.isWaiting()) return;
+        key.record.setIsPaused(isPaused);
+        key.markChanged();
+        if (current != null && current.getState() == (isPaused ? TaskState.READY : TaskState.WAITING)) {
+            makeRunnable(current, current.record.getDeadlineMillis());
+        }
+    }
+
+    /** Requires what finishing the task changes: its key, and the successor that becomes current. */
+    boolean requireKeyRelease(Operation operation, TaskRow task) {
+        if (!requireKey(operation, task)) return false;
+        KeyRow key = findKey(task);
+        if (key == null || !isCurrent(key, task) || key.record.getSuccessorCount() == 0) return true;
+        TaskPointer successor = key.getSuccessors().peekFirst();
+        if (successor == null) {
+            checkState(!key.getSuccessors().isComplete(), "missing successors of taskId=%s", task.record.getTaskId());
+            operation.beginWait();
+            key.getSuccessors().loadPage(operation::endWait);
+        } else {
+            operation.requireTask(successor.getTaskRow());
+        }
+        return !operation.isWaiting();
+    }
+
+    private boolean requireKey(Operation operation, TaskRow task) {
+        if (task.hasOrderingKey()) operation.requireKey(task.record.getKeyRow());
+        return !operation.isWaiting();
+    }
+
+    private boolean requireFailure(Operation operation, TaskRow task, boolean isFinal) {
+        if (!isFinal || !getSettings(task).getDeadLetter()) return requireKey(operation, task);
+        task.requireBody(operation);
+        return requireKeyRelease(operation, task);
+    }
+
+    /** Gives the task the next ID, and puts it last in its key's order. */
+    private void append(TaskRow task, long dueMillis) {
+        task.record.setTaskId(shard.tenure.allocateTaskId());
+        task.isDueSoon = true;
+        shard.tenure.requestCommit(task.record.getBodyBytes());
+        shard.getPartition(task).advanceReadWatermark(task.record.getTaskId());
+        KeyRow key = findKey(task);
+        if (key != null && key.hasCurrentTask()) {
+            key.addSuccessor(task);
+            setState(task, TaskState.WAITING, dueMillis);
+        } else {
+            if (key != null) setCurrent(key, task);
+            makeRunnable(task, dueMillis);
+        }
+    }
+
+    /** Lets a task that holds its key, or has none, run from {@code dueMillis} on. */
+    private void makeRunnable(TaskRow task, long dueMillis) {
+        KeyRow key = findKey(task);
+        long runAtDueMillis =
+                task.record.getRunAt() == 0 ? 0 : toDeadline(task.record.getRunAt() - shard.context.getWallMillis());
+        long deadlineMillis = Math.max(dueMillis, runAtDueMillis);
+        if (key != null && key.record.getIsPaused()) setState(task, TaskState.WAITING, dueMillis);
+        else if (deadlineMillis > shard.tenure.getShardTimeMillis()) setState(task, TaskState.DELAYED, deadlineMillis);
+        else setState(task, TaskState.READY, 0);
+    }
+
+    private void recordFailure(TaskRow task, boolean isFinal, long retryDelayMillis) {
+        task.record.setFailureCount(task.record.getFailureCount() + 1);
+        if (!isFinal) {
+            makeRunnable(task, toDeadline(retryDelayMillis));
+        } else if (getSettings(task).getDeadLetter()) {
+            addEvent(task, TaskEvent.Type.DEAD_LETTERED, "");
+            shard.tenure.requestCommit(task.record.getBodyBytes());
+            releaseKey(task);
+            setState(task, TaskState.DEAD_LETTERED, 0);
+        } else {
+            addEvent(task, TaskEvent.Type.BLOCKED, "");
+            setState(task, TaskState.BLOCKED, 0);
+        }
+    }
+
+    /** Finishes a task for good. Only what a repeated enqueue, a repeated outcome or GetTask needs remains. */
+    private void retire(TaskRow task, TaskState state) {
+        long retentionMillis = getSettings(task).getTaskKeyRetentionMillis();
+        releaseKey(task);
+        setState(
+                task,
+                state,
+                retentionMillis == QueueDefaults.RETAIN_FOREVER
+                        ? Mutations.NEVER_EXPIRES
+                        : toDeadline(retentionMillis));
+        task.body = null;
+        task.record
+                .clearQueueId()
+                .clearTaskKey()
+                .clearOrderingKey()
+                .clearKeyRow()
+                .clearBodyBytes()
+                .clearEnqueuedAt()
+                .clearRunAt()
+                .clearLeaseSecret()
+                .clearSessionId()
+                .clearLeaseMillis();
+    }
+
+    private void releaseKey(TaskRow task) {
+        KeyRow key = findKey(task);
+        if (key == null) return;
+        if (task.record.getIsSuccessor()) {
+            key.removeSuccessor(task);
+        } else if (isCurrent(key, task) && key.record.getSuccessorCount() == 0) {
+            key.record.clearCurrentTaskRow().clearCurrentTaskId();
+            key.markChanged();
+        } else if (isCurrent(key, task)) {
+            ByteString successorRow =
+                    requireNonNull(key.getSuccessors().peekFirst()).getTaskRow();
+            TaskRow successor = shard.rows.getLoadedRow(successorRow, TaskRow.class);
+            key.removeSuccessor(successor);
+            setCurrent(key, successor);
+            successor.isDueSoon = true;
+            makeRunnable(successor, successor.record.getDeadlineMillis());
+        }
+    }
+
+    /** The one place where a task's state changes, with the counts and indexes that follow it. */
+    private void setState(TaskRow task, TaskState state, long deadlineMillis) {
+        QueuePartition partition = shard.getPartition(task);
+        TaskState previousState = task.getState();
+        task.markChanged();
+        switch (previousState) {
+            case READY -> partition.removeReadyTask(task.getPointer());
+            case DELAYED -> shard.deadlines.removeDelayedTask(task);
+            case LEASED -> shard.deadlines.removeLease(task);
+            default -> {}
+        }
+        task.record.setState(state).setDeadlineMillis(deadlineMillis);
+        switch (state) {
+            case READY -> task.isDueSoon = partition.addReadyTask(task.getPointer());
+            case DELAYED -> task.isDueSoon = shard.deadlines.addDelayedTask(task);
+            case LEASED -> shard.deadlines.addLease(task);
+            default -> {}
+        }
+        partition.moveTask(previousState, state);
+    }
+
+    private static void setCurrent(KeyRow key, TaskRow task) {
+        key.record.setCurrentTaskRow(task.key).setCurrentTaskId(task.record.getTaskId());
+        key.markChanged();
+    }
+
+    private static boolean isCurrent(KeyRow key, TaskRow task) {
+        return key.record.getCurrentTaskId() == task.record.getTaskId();
+    }
+
+    private @Nullable KeyRow findKey(TaskRow task) {
+        return task.hasOrderingKey() ? shard.rows.getLoadedRow(task.record.getKeyRow(), KeyRow.class) : null;
+    }
+
+    private QueueSettings getSettings(TaskRow task) {
+        return shard.getPartition(task).getSettings();
+    }
+
+    private boolean isLastAttempt(TaskRow task) {
+        int maxAttempts = getSettings(task).getMaxAttempts();
+        return maxAttempts > 0 && task.record.getFailureCount() + 1 >= maxAttempts;
+    }
+
+    /** Returns between half of the exponential backoff and all of it. */
+    private long drawBackoffMillis(TaskRow task) {
+        QueueSettings settings = getSettings(task);
+        int doublings = Math.min(task.record.getFailureCount(), MAX_BACKOFF_DOUBLINGS);
+        long backoffMillis = Math.min(settings.getRetryInitialMillis() << doublings, settings.getRetryMaxMillis());
+        return backoffMillis - shard.context.random.nextLong(backoffMillis / 2 + 1);
+    }
+
+    /** Returns the shard time at which {@code delayMillis} have fully passed, or 0 if there is no delay. */
+    private long toDeadline(long delayMillis) {
+        return delayMillis <= 0 ? 0 : shard.tenure.getShardTimeMillis() + delayMillis + 1;
+    }
+
+    private void addEvent(TaskRow task, TaskEvent.Type type, String detail) {
+        int codePointCount = Math.min(detail.codePointCount(0, detail.length()), MAX_DETAIL_CODE_POINTS);
+        String boundedDetail = detail.substring(0, detail.offsetByCodePoints(0, codePointCount));
+        addEvent(task, TaskEvent.newBuilder().setType(type).setDetail(boundedDetail));
+    }
+
+    private void addEvent(TaskRow task, TaskEvent.Builder event) {
+        TaskRecord.Builder record = task.record;
+        if (record.getHistoryCount() == MAX_HISTORY_EVENTS) record.removeHistory(0);
+        record.addHistory(event.setTime(shard.context.getWallMillis()).setAttempt(record.getAttempt()));
+    }
+}

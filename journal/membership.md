@@ -34,6 +34,17 @@ These were compared by arithmetic. Only the last was built.
 - A leader that loses its majority steps down and discards its members. A client accepts views only from the claimant
   with the highest term, and never a lower version.
 
+## Measurements
+
+1,000 clients on four event loops of one process, three store processes, one busy machine, one run: indications only.
+
+| Event | Result |
+|---|---|
+| 5,000 heartbeats/s and the pings to the followers | 0.42 cores on the three nodes' event loops |
+| One client closes (five times) | All others have the new view after 36 to 41 ms |
+| The leader is killed | All have the new leader's view after 0.40 s; no view lacked a client |
+| Both remaining nodes are paused for 6 s | No view lacked a client |
+
 ## Known costs
 
 - If a broker and the leader of group 0 die together, the digests never match. The broker is removed only after the

@@ -35,7 +35,10 @@ public final class Connection {
     public static final int MAX_OUTBOUND_BYTES = 2 * Frames.MAX_FRAME_BYTES;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+
+    /** Netty reports the unsent bytes only relative to these marks, and only above them. */
     private static final WriteBufferWaterMark WRITABLE_BYTES = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     /** Name lookups block, so they stay off the event loops. Each connecting connection uses at most one thread. */
@@ -84,11 +87,6 @@ public final class Connection {
         return peer != null && !isClosed;
     }
 
-    /** Returns whether the connection is open with at most a few MiB unsent. Bulk senders pause while it is false. */
-    public boolean isWritable() {
-        return isOpen() && requireNonNull(channel).isWritable();
-    }
-
     /**
      * Sends and releases {@code frame}, which comes from {@link Frames#allocateFrame}. All frames of one event loop
      * iteration share one system call. A closed connection discards the frame.
@@ -109,8 +107,7 @@ public final class Connection {
         }
     }
 
-    /** Transmits the frames sent so far now, instead of at the end of the event loop iteration. */
-    public void flush() {
+    private void flush() {
         isFlushScheduled = false;
         if (isOpen()) requireNonNull(channel).flush();
     }
@@ -123,11 +120,6 @@ public final class Connection {
         } else {
             tryExecute(this::close);
         }
-    }
-
-    /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
-    public void setReading(boolean isReading) {
-        if (isOpen()) requireNonNull(channel).config().setAutoRead(isReading);
     }
 
     private void writeFrame(ByteBuf frame) {
@@ -248,18 +240,6 @@ public final class Connection {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
             if (!isClosed) listener.onFrame(Connection.this, frame);
-        }
-
-        @Override
-        public void channelWritabilityChanged(ChannelHandlerContext context) {
-            // Netty reports the change from inside flush(), where a listener does not expect a callback.
-            tryExecute(() -> {
-                try {
-                    if (isWritable()) listener.onWritable(Connection.this);
-                } catch (RuntimeException e) {
-                    exceptionCaught(context, e);
-                }
-            });
         }
 
         @Override

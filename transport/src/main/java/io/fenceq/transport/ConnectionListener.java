@@ -10,9 +10,6 @@ public interface ConnectionListener {
     /** {@code frame} holds one body and is released when this method returns, unless the listener retains it. */
     void onFrame(Connection connection, ByteBuf frame);
 
-    /** {@link Connection#isWritable} became true again. */
-    default void onWritable(Connection connection) {}
-
     /**
      * The last event, also after a failed connect or a local {@link Connection#close}. It is called once, and never from
      * inside a method of {@code connection}.

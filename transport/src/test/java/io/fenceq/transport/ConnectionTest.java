@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,13 +22,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ConnectionTest {
     private static final long CLUSTER_ID = 7;
-    private static final int NOT_READING_CHANNEL_INDEX = 1;
 
     private final EventLoop acceptLoop = EventLoops.createEventLoop("accept");
     private final EventLoop echoLoop = EventLoops.createEventLoop("echo");
     private final EventLoop clientLoop = EventLoops.createEventLoop("client");
     private final BlockingQueue<String> clientEvents = new LinkedBlockingQueue<>();
     private final BlockingQueue<String> serverEvents = new LinkedBlockingQueue<>();
+    private final CompletableFuture<Void> testEnded = new CompletableFuture<>();
     private TransportServer server;
 
     @BeforeEach
@@ -40,6 +41,7 @@ class ConnectionTest {
 
     @AfterEach
     void stopServer() {
+        testEnded.complete(null);
         server.close();
         EventLoops.stopEventLoop(acceptLoop);
         EventLoops.stopEventLoop(echoLoop);
@@ -48,7 +50,7 @@ class ConnectionTest {
 
     @Test
     void deliversFramesSentBeforeTheHandshakeInOrderOnTheAssignedEventLoop() throws Exception {
-        Connection connection = connect(Purpose.RAFT, 0, CLUSTER_ID);
+        Connection connection = connect(Purpose.RAFT, CLUSTER_ID);
         int[] bodySizes = {0, 1, 100_000, 8 << 20, 3};
         for (int size : bodySizes) connection.send(Frames.allocateFrame(size).writeZero(size));
 
@@ -61,11 +63,11 @@ class ConnectionTest {
 
     @Test
     void refusesAnotherClusterAndAnUnexpectedPurpose() throws Exception {
-        connect(Purpose.STORE_CLIENT, 0, 8);
+        connect(Purpose.STORE_CLIENT, 8);
         assertEquals("close refused: node server has clusterId 7, not 8", clientEvents.take());
-        connect(Purpose.BROKER_PEER, 0, CLUSTER_ID);
+        connect(Purpose.BROKER_PEER, CLUSTER_ID);
         assertEquals("close refused: not a broker", clientEvents.take());
-        connect(Purpose.STORE_CLIENT, 0, Handshake.UNKNOWN_CLUSTER_ID);
+        connect(Purpose.STORE_CLIENT, Handshake.UNKNOWN_CLUSTER_ID);
         assertEquals("open server", clientEvents.take());
     }
 
@@ -93,8 +95,9 @@ class ConnectionTest {
 
     @Test
     void closesWhenThePeerStopsReading() throws Exception {
-        Connection connection = connect(Purpose.RAFT, NOT_READING_CHANNEL_INDEX, CLUSTER_ID);
+        Connection connection = connect(Purpose.RAFT, CLUSTER_ID);
         assertEquals("open server", clientEvents.take());
+        echoLoop.execute(testEnded::join);
         for (int index = 0; index < 200; index++) {
             clientLoop
                     .submit(() -> connection.send(Frames.allocateFrame(1 << 20).writeZero(1 << 20)))
@@ -105,7 +108,7 @@ class ConnectionTest {
 
     @Test
     void rejectsAnOversizedFrameAndStaysOpen() throws Exception {
-        Connection connection = connect(Purpose.RAFT, 0, CLUSTER_ID);
+        Connection connection = connect(Purpose.RAFT, CLUSTER_ID);
         int size = Frames.MAX_FRAME_BYTES + 1;
         assertThrows(
                 IllegalArgumentException.class,
@@ -124,8 +127,8 @@ class ConnectionTest {
         assertTrue(failure.getMessage().matches("cannot listen on " + address + ": .*in use"), failure.getMessage());
     }
 
-    private Connection connect(Purpose purpose, int channelIndex, long clusterId) {
-        Handshake handshake = new Handshake(purpose, channelIndex, clusterId, "client");
+    private Connection connect(Purpose purpose, long clusterId) {
+        Handshake handshake = new Handshake(purpose, 0, clusterId, "client");
         return Connection.connect(clientLoop, "127.0.0.1:" + server.getPort(), handshake, new ConnectionListener() {
             @Override
             public void onOpen(Connection connection) {
@@ -146,11 +149,6 @@ class ConnectionTest {
 
     private final class EchoListener implements ConnectionListener {
         private boolean isOnAssignedLoop = true;
-
-        @Override
-        public void onOpen(Connection connection) {
-            connection.setReading(connection.getPeer().channelIndex() != NOT_READING_CHANNEL_INDEX);
-        }
 
         @Override
         public void onFrame(Connection connection, ByteBuf frame) {

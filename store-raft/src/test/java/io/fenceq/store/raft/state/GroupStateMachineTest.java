@@ -204,13 +204,20 @@ final class GroupStateMachineTest {
             long fullBytes = replica.getStatistic("table_file_bytes");
             deleteRows(replica, SCANNED, 1, deletedCount);
             replica.flushState();
-            replica.restart();
+            // The compaction must flush the first of these rows, and then the second and the applied index with it.
+            putRows(replica, SCANNED, deletedCount, deletedCount + 1, NEVER_EXPIRES);
+            putRows(replica, RETAINED, 0, 1, NEVER_EXPIRES);
+            long appliedIndex = replica.getMachine().getAppliedIndex();
+            replica.getMachine().computeChecksum().join();
 
             List<ReadResult.Row> rows = replica.scanRows(2).rows();
             assertArrayEquals(createKey(SCANNED, 0), rows.get(0).key());
             assertArrayEquals(createKey(SCANNED, deletedCount), rows.get(1).key());
             retryUntil(() -> replica.getStatistic("tombstone_compactions_total"), count -> count > 0);
             assertTrue(replica.getStatistic("table_file_bytes") < fullBytes);
+            replica.restart();
+            assertEquals(appliedIndex, replica.getMachine().getAppliedIndex());
+            assertNotNull(getValue(replica, RETAINED, 0));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.fenceq.core.gateway;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.gateway.QueueDirectory.QueueState;
@@ -92,7 +91,7 @@ final class QueueRequests {
                     List<QueueDescriptor> queues = response.getQueuesList().subList(0, queueCount);
                     var result = ListQueuesResponse.newBuilder();
                     if (response.getHasMore() || queueCount < response.getQueuesCount()) {
-                        result.setNextPageToken(Iterables.getLast(queues).getName());
+                        result.setNextPageToken(queues.get(queueCount - 1).getName());
                     }
                     Steps.<QueueDescriptor, Optional<QueueState>>runAll(
                             queues.stream()

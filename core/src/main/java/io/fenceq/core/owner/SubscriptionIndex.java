@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,7 +16,8 @@ import java.util.TreeMap;
 final class SubscriptionIndex {
     private final ListMultimap<String, Subscription> subscriptionsBySelector = ArrayListMultimap.create();
     private final SortedMap<String, List<QueuePartition>> partitionsByQueueName = new TreeMap<>();
-    private final Map<QueuePartition, List<Subscription>> subscriptionsByPartition = new IdentityHashMap<>();
+    private final IdentityHashMap<QueuePartition, List<Subscription>> subscriptionsByPartition =
+            new IdentityHashMap<>();
 
     List<Subscription> getSubscriptions(QueuePartition partition) {
         return subscriptionsByPartition.getOrDefault(partition, List.of());

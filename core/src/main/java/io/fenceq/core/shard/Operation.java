@@ -97,6 +97,13 @@ abstract class Operation {
         scanResult = null;
     }
 
+    /** Returns the last task ID of an index page, or the empty token if no page follows. */
+    static String getNextPageToken(ReadResult.Rows page) {
+        if (!page.hasMore()) return "";
+        return Long.toString(
+                parsePointer(page.rows().get(page.rows().size() - 1)).getTaskId());
+    }
+
     static TaskPointer parsePointer(ReadResult.Row row) {
         return Row.parseValue(TaskPointer.parser(), row.value());
     }

@@ -1,6 +1,5 @@
 package io.fenceq.core.shard;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
@@ -62,10 +61,7 @@ final class OrderingKeyOperation extends RequestOperation {
                     && successor.record.getKeyRow().equals(key.key);
             if (isStillListed) result.addSuccessors(TaskViews.createStatus(successor));
         }
-        if (page.hasMore()) {
-            result.setNextPageToken(
-                    Long.toString(parsePointer(Iterables.getLast(page.rows())).getTaskId()));
-        }
+        result.setNextPageToken(getNextPageToken(page));
         replyAfterCommit(Response.newBuilder().setGetOrderingKey(result));
     }
 

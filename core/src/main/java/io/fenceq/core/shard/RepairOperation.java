@@ -78,9 +78,8 @@ final class RepairOperation extends TaskKeyOperation {
     /** Returns false if the operation waits or has failed. */
     private boolean cancelTask(TaskRow task) {
         boolean hasPosition = task.hasOrderingKey() && task.getState() != TaskState.DEAD_LETTERED;
-        boolean canCancel = hasPosition && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS
-                ? cancelSuccessors(task)
-                : shard.lifecycle.requireKeyRelease(this, task);
+        boolean includesSuccessors = hasPosition && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
+        boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
         if (canCancel) shard.lifecycle.cancelTask(task, repair.getReason());
         return canCancel;
     }

@@ -1,6 +1,5 @@
 package io.fenceq.core.shard;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.core.proto.ScanTasks;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
@@ -34,10 +33,7 @@ final class ScanTasksOperation extends RequestOperation {
             for (TaskRow task : tasks) {
                 if (task.getState() == scan.getState()) result.addTasks(TaskViews.createStatus(task));
             }
-            if (page.hasMore()) {
-                result.setNextPageToken(Long.toString(
-                        parsePointer(Iterables.getLast(page.rows())).getTaskId()));
-            }
+            result.setNextPageToken(getNextPageToken(page));
         }
         replyAfterCommit(Response.newBuilder().setListTasks(result));
     }

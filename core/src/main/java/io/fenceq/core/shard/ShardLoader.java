@@ -3,7 +3,6 @@ package io.fenceq.core.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskPointer;
@@ -34,9 +33,12 @@ final class ShardLoader {
     private void scanRange(byte[] fromKey, byte[] toKey, Consumer<ReadResult.Row> visitor, Runnable onEnd) {
         shard.reader.scanRows(fromKey, toKey, shard.context.options.maxPageRows(), page -> {
             page.rows().forEach(visitor);
-            if (page.hasMore())
-                scanRange(RowKeys.getNextKey(Iterables.getLast(page.rows()).key()), toKey, visitor, onEnd);
-            else onEnd.run();
+            if (page.hasMore()) {
+                byte[] lastKey = page.rows().get(page.rows().size() - 1).key();
+                scanRange(RowKeys.getNextKey(lastKey), toKey, visitor, onEnd);
+            } else {
+                onEnd.run();
+            }
         });
     }
 

@@ -68,11 +68,13 @@ public final class BrokerCore {
     /** Runs due timers and sends all pending output. Returns the {@link Clock#getNanos} by which to call it again. */
     public long flush() {
         context.timers.runDueTimers();
+        boolean hasDelivered;
         do {
             gateway.flush();
-            loopback.deliverFrames();
+            hasDelivered = loopback.deliverFrames();
             owner.flush();
-        } while (loopback.deliverFrames());
+            hasDelivered |= loopback.deliverFrames();
+        } while (hasDelivered);
         pipelines.flush();
         return context.toClockNanos(context.timers.getNextDeadlineNanos());
     }

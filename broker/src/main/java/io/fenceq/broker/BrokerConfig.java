@@ -1,0 +1,58 @@
+package io.fenceq.broker;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceq.transport.Addresses;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity, addresses and resources of one broker process.
+ *
+ * @param name unique in the cluster
+ * @param listenAddress host:port for clients; port 0 selects a free port
+ * @param peerListenAddress host:port for other brokers; port 0 selects a free port
+ * @param advertisedHost the host under which others reach both ports; null for the hosts that the broker listens on
+ * @param clientThreadCount the number of event loops for client connections
+ * @param bufferBudgetBytes the limit on all incomplete input from clients, and separately on their unread output
+ */
+public record BrokerConfig(
+        String name,
+        String listenAddress,
+        String peerListenAddress,
+        @Nullable String advertisedHost,
+        int clientThreadCount,
+        long bufferBudgetBytes) {
+    private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._:-]{1,255}");
+    private static final Pattern WILDCARD_HOST_PATTERN = Pattern.compile("[0.:]+");
+    private static final int MAX_CLIENT_THREAD_COUNT = 256;
+
+    public BrokerConfig {
+        checkArgument(
+                NAME_PATTERN.matcher(name).matches(),
+                "the broker name must be 1 to 255 characters of A-Z a-z 0-9 . _ - : but is \"%s\"",
+                name);
+        for (String address : new String[] {listenAddress, peerListenAddress}) {
+            String host = Addresses.parseAddress(address).getHost();
+            checkArgument(
+                    advertisedHost != null
+                            || !WILDCARD_HOST_PATTERN.matcher(host).matches(),
+                    "listening on %s requires an advertised host",
+                    address);
+        }
+        checkArgument(
+                clientThreadCount >= 1 && clientThreadCount <= MAX_CLIENT_THREAD_COUNT,
+                "the client thread count must be 1 to %s but is %s",
+                MAX_CLIENT_THREAD_COUNT,
+                clientThreadCount);
+    }
+
+    /** Few threads, because each wake-up costs more CPU than the messages that it handles. */
+    public static int getDefaultClientThreadCount() {
+        return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    }
+
+    public static long getDefaultBufferBudgetBytes() {
+        return Runtime.getRuntime().maxMemory() / 8;
+    }
+}

@@ -1,0 +1,32 @@
+package io.fenceq.broker;
+
+import java.time.Duration;
+
+/** Limits on client connections. The core enforces the limits on request fields. */
+final class ClientLimits {
+    /** An HTTP body or gRPC message. It fits a 1 MiB payload with every byte written as a 6-byte JSON escape. */
+    static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+    /** A message up to this size is accepted even while larger ones have used up the memory for uploads. */
+    static final int SMALL_MESSAGE_BYTES = 16 << 10;
+
+    /** The first line of an HTTP/1 request. It fits two percent-encoded keys of 512 bytes and a queue name. */
+    static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
+
+    static final int MAX_HEADER_BYTES = 16 << 10;
+    static final int MAX_JSON_DEPTH = 16;
+
+    /** The elements of one JSON array or object, and the requests of one stream frame. */
+    static final int MAX_ELEMENT_COUNT = 65_536;
+
+    static final int MAX_CONNECTION_COUNT = 50_000;
+    static final int MAX_CALLS_PER_CONNECTION = 1_000;
+
+    /** A connection without a call is closed after this time. */
+    static final Duration IDLE_TIMEOUT = Duration.ofSeconds(75);
+
+    /** A unary call, including its upload and the longest wait for a task. */
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(90);
+
+    private ClientLimits() {}
+}

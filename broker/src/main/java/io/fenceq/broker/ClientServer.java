@@ -1,0 +1,127 @@
+package io.fenceq.broker;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.server.GracefulShutdown;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import io.fenceq.transport.Addresses;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The port for clients: gRPC, HTTP/JSON and monitoring. */
+final class ClientServer {
+    /** The time that calls in progress get to finish when the broker stops. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
+
+    private final EventLoopGroup eventLoops;
+    private final CoreAccess coreAccess;
+    private final StreamApi streamApi;
+    private final Server server;
+
+    /** Starts listening, or throws with a one-line message. */
+    ClientServer(BrokerConfig config, CoreLoop coreLoop) throws IOException {
+        HostAndPort address = Addresses.parseAddress(config.listenAddress());
+        InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
+        if (socketAddress.isUnresolved()) throw new IOException("cannot listen on " + address + ": unknown host");
+
+        eventLoops = EventLoopGroups.newEventLoopGroup(config.clientThreadCount(), "fenceq-client");
+        coreAccess = new CoreAccess(coreLoop, eventLoops);
+        streamApi = new StreamApi(coreAccess);
+        BufferBudgets budgets = BufferBudgets.create(config.bufferBudgetBytes());
+        ServerBuilder builder = configureConnections(Server.builder().http(socketAddress), budgets);
+        addServices(builder, new Monitoring(coreLoop, streamApi::getStreamCount, budgets), budgets.input());
+        server = builder.build();
+        try {
+            server.start().join();
+        } catch (CompletionException e) {
+            stopEventLoops();
+            throw new IOException(
+                    "cannot listen on " + address + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    int getPort() {
+        return server.activeLocalPort();
+    }
+
+    /** Refuses new calls, waits for those in progress, and closes the port and all connections. */
+    void stopServing() {
+        coreAccess.refuseNewCalls();
+        streamApi.endStreams();
+        // The future completes 2 s after the last connection has closed, when Armeria's acceptor thread ends.
+        CompletableFuture<Void> stopped = server.stop();
+        while (!stopped.isDone() && (server.activePort() != null || server.numConnections() > 0)) {
+            Uninterruptibles.sleepUninterruptibly(STOP_POLL_INTERVAL);
+        }
+    }
+
+    /** Call it after the core has stopped, because the core passes tasks to these event loops. */
+    void stopEventLoops() {
+        eventLoops
+                .shutdownGracefully(0, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .awaitUninterruptibly();
+    }
+
+    private ServerBuilder configureConnections(ServerBuilder builder, BufferBudgets budgets) {
+        return builder.workerGroup(eventLoops, /* shutdownOnStop= */ false)
+                .defaultHostname("localhost") // Avoids a name lookup at start-up.
+                .childChannelPipelineCustomizer(pipeline -> {
+                    Http1Interceptor.install(pipeline);
+                    Http2Interceptor.install(pipeline, budgets);
+                })
+                .maxNumConnections(ClientLimits.MAX_CONNECTION_COUNT)
+                .http2MaxStreamsPerConnection(ClientLimits.MAX_CALLS_PER_CONNECTION)
+                .http1MaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES)
+                .http1MaxHeaderSize(ClientLimits.MAX_HEADER_BYTES)
+                .http2MaxHeaderListSize(ClientLimits.MAX_HEADER_BYTES)
+                .maxRequestLength(ClientLimits.MAX_MESSAGE_BYTES)
+                .idleTimeout(ClientLimits.IDLE_TIMEOUT)
+                .requestTimeout(ClientLimits.CALL_TIMEOUT)
+                .gracefulShutdown(GracefulShutdown.builder()
+                        .quietPeriodMillis(1) // With 0, Armeria does not wait for calls in progress.
+                        .timeout(STOP_TIMEOUT)
+                        .build())
+                .disableServerHeader()
+                .errorHandler(new HttpProblems());
+    }
+
+    private void addServices(ServerBuilder builder, Monitoring monitoring, MemoryBudget inputBudget) {
+
+        builder.serviceUnder(
+                ApiTarget.ESCAPED_PREFIX, new UploadLimiter(new JsonApi(coreAccess, monitoring), inputBudget));
+
+        // UploadLimiter enforces the length here, so that the error gets gRPC's format.
+        GrpcService unaryService = GrpcApi.createService(coreAccess);
+        unaryService
+                .routes()
+                .forEach(route -> builder.route()
+                        .addRoute(route)
+                        .maxRequestLength(0)
+                        .build(new UploadLimiter(unaryService, inputBudget)));
+        builder.route().post(StreamApi.PATH).requestTimeoutMillis(0).build(streamApi);
+
+        addPage(builder, "/healthz", monitoring::serveLiveness);
+        addPage(builder, "/readyz", monitoring::serveReadiness);
+        addPage(builder, "/metrics", monitoring::serveMetrics);
+    }
+
+    private static void addPage(ServerBuilder builder, String path, Supplier<HttpResponse> page) {
+        builder.route().path(path).methods(HttpMethod.GET, HttpMethod.HEAD).build((context, request) -> page.get());
+    }
+}

@@ -1,0 +1,72 @@
+package io.fenceq.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.grpc.GrpcService;
+import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+
+/** Serves each unary method of the gRPC service as the {@link Operation} that takes the method's argument type. */
+final class GrpcApi {
+    private GrpcApi() {}
+
+    static GrpcService createService(CoreAccess coreAccess) {
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(FenceqGrpc.SERVICE_NAME);
+        for (MethodDescriptor<?, ?> method : FenceqGrpc.getServiceDescriptor().getMethods()) {
+            if (method.getType() == MethodDescriptor.MethodType.UNARY) addUnaryMethod(definition, method, coreAccess);
+        }
+        return GrpcService.builder()
+                .addService(definition.build())
+                .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+                .maxRequestMessageLength(ClientLimits.MAX_MESSAGE_BYTES)
+                .exceptionHandler(new GrpcProblems())
+                .build();
+    }
+
+    @SuppressWarnings("unchecked") // A result has the type that its method returns, as fenceq.proto requires.
+    private static void addUnaryMethod(
+            ServerServiceDefinition.Builder definition, MethodDescriptor<?, ?> method, CoreAccess coreAccess) {
+        var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
+        Operation operation =
+                Operation.findByArgumentType(schema.getMethodDescriptor().getInputType());
+        definition.addMethod(
+                (MethodDescriptor<Message, Message>) method,
+                ServerCalls.asyncUnaryCall(
+                        (argument, observer) -> serveCall(coreAccess, operation, argument, observer)));
+    }
+
+    private static void serveCall(
+            CoreAccess coreAccess, Operation operation, Message argument, StreamObserver<Message> observer) {
+        Request request = operation.createRequest(argument);
+        Problem problem = UnknownFields.findInRequest(request);
+        if (problem != null) {
+            failCall(observer, problem);
+            return;
+        }
+        var unused = coreAccess
+                .submitRequest(ServiceRequestContext.current(), request)
+                .thenAccept(response -> {
+                    if (response.hasProblem()) {
+                        failCall(observer, response.getProblem());
+                    } else {
+                        observer.onNext(operation.getResult(response));
+                        observer.onCompleted();
+                    }
+                });
+    }
+
+    private static void failCall(StreamObserver<Message> observer, Problem problem) {
+        Metadata trailers = new Metadata();
+        observer.onError(GrpcProblems.convertProblem(problem, trailers).asRuntimeException(trailers));
+    }
+}

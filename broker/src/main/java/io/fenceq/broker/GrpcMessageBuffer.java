@@ -1,0 +1,76 @@
+package io.fenceq.broker;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Splits the input of a gRPC call into messages, and charges the bytes that it holds to a budget. */
+final class GrpcMessageBuffer {
+    /** A compression flag (1 byte) and the length of the message (4 bytes, big-endian). */
+    static final int PREFIX_BYTES = 5;
+
+    private static final byte[] EMPTY = new byte[0];
+
+    private final MemoryBudget budget;
+    private byte[] bytes = EMPTY;
+    private int readIndex;
+    private int writeIndex;
+
+    GrpcMessageBuffer(MemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    int getBufferedBytes() {
+        return writeIndex - readIndex;
+    }
+
+    void appendBytes(ByteBuf data) {
+        int length = data.readableBytes();
+        if (writeIndex + length > bytes.length) {
+            int bufferedBytes = getBufferedBytes();
+            replaceBytes(Arrays.copyOfRange(bytes, readIndex, readIndex + 2 * bufferedBytes + length));
+            writeIndex = bufferedBytes;
+        }
+        data.getBytes(data.readerIndex(), bytes, writeIndex, length);
+        writeIndex += length;
+    }
+
+    /** Removes the next message, or returns null if it is incomplete. Throws {@link ApiException} if it is refused. */
+    <T> @Nullable T pollMessage(Parser<T> parser) {
+        if (getBufferedBytes() < PREFIX_BYTES) return null;
+        if (bytes[readIndex] != 0)
+            throw ApiException.createInvalidArgument("a stream's messages must not be compressed");
+        int length =
+                Ints.fromBytes(bytes[readIndex + 1], bytes[readIndex + 2], bytes[readIndex + 3], bytes[readIndex + 4]);
+        if (length < 0 || length > ClientLimits.MAX_MESSAGE_BYTES)
+            throw new ApiException(GrpcProblems.MESSAGE_TOO_LARGE);
+        if (getBufferedBytes() < PREFIX_BYTES + length) {
+            if (length > ClientLimits.SMALL_MESSAGE_BYTES && budget.isExceeded()) {
+                throw new ApiException(UploadLimiter.OVERLOADED);
+            }
+            return null;
+        }
+        try {
+            return parser.parseFrom(bytes, readIndex + PREFIX_BYTES, length);
+        } catch (InvalidProtocolBufferException e) {
+            throw new ApiException(GrpcProblems.describeMalformedMessage(e));
+        } finally {
+            readIndex += PREFIX_BYTES + length;
+            if (readIndex == writeIndex) clear();
+        }
+    }
+
+    void clear() {
+        replaceBytes(EMPTY);
+        writeIndex = 0;
+    }
+
+    private void replaceBytes(byte[] newBytes) {
+        budget.addBytes(newBytes.length - bytes.length);
+        bytes = newBytes;
+        readIndex = 0;
+    }
+}

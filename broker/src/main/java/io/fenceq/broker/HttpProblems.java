@@ -1,0 +1,89 @@
+package io.fenceq.broker;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.ContentTooLargeException;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.server.ServerErrorHandler;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import org.jspecify.annotations.Nullable;
+
+/** Renders every HTTP error, including Armeria's own, as an RFC 9457 problem document. */
+final class HttpProblems implements ServerErrorHandler {
+    private static final MediaType PROBLEM_JSON = MediaType.parse("application/problem+json");
+    private static final int RETRY_AFTER_SECONDS = 1;
+
+    static AggregatedHttpResponse renderProblem(Problem problem) {
+        return renderProblem(ResponseHeaders.builder(getHttpStatus(problem.getCode())), problem);
+    }
+
+    static AggregatedHttpResponse renderProblem(ResponseHeadersBuilder headers, Problem problem) {
+        if (problem.getRetryable()) headers.setInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        String document = JsonNodeFactory.instance
+                .objectNode()
+                .put("type", "about:blank")
+                .put("title", headers.status().reasonPhrase())
+                .put("status", headers.status().code())
+                .put("code", problem.getCode().name())
+                .put("retryable", problem.getRetryable())
+                .put("detail", problem.getDetail())
+                .toString();
+        return AggregatedHttpResponse.of(headers.contentType(PROBLEM_JSON).build(), HttpData.ofUtf8(document + "\n"));
+    }
+
+    private static HttpStatus getHttpStatus(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST;
+            case PAYLOAD_TOO_LARGE -> HttpStatus.REQUEST_ENTITY_TOO_LARGE;
+            case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+            case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
+            case QUEUE_NOT_FOUND, TASK_NOT_FOUND -> HttpStatus.NOT_FOUND;
+            case TASK_KEY_CONFLICT, TASK_STATE_CONFLICT, QUEUE_CONFLICT, STALE_ATTEMPT, STALE_EPOCH ->
+                HttpStatus.CONFLICT;
+            case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;
+            case UNAVAILABLE, OUTCOME_UNKNOWN -> HttpStatus.SERVICE_UNAVAILABLE;
+            case ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> HttpStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+
+    /** Returns null to let Armeria choose a status, which it then passes to {@link #renderStatus}. */
+    @Override
+    public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
+        return Exceptions.peel(cause) instanceof ApiException refusal
+                ? renderProblem(refusal.getProblem()).toHttpResponse()
+                : null;
+    }
+
+    @Override
+    public AggregatedHttpResponse renderStatus(
+            @Nullable ServiceRequestContext context,
+            ServiceConfig config,
+            @Nullable RequestHeaders headers,
+            HttpStatus status,
+            @Nullable String description,
+            @Nullable Throwable cause) {
+        if (status.equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE) || cause instanceof ContentTooLargeException) {
+            return renderProblem(Problems.create(
+                    ErrorCode.PAYLOAD_TOO_LARGE,
+                    "the request body exceeds " + ClientLimits.MAX_MESSAGE_BYTES + " bytes"));
+        }
+        String detail = description != null ? description : status.reasonPhrase();
+        if (headers != null && !headers.path().startsWith(ApiTarget.PREFIX)) {
+            detail += ": " + headers.method() + " " + ApiException.quoteText(headers.path());
+        }
+        ErrorCode code = status.isClientError() ? ErrorCode.INVALID_ARGUMENT : ErrorCode.OUTCOME_UNKNOWN;
+        return renderProblem(ResponseHeaders.builder(status), Problems.create(code, detail));
+    }
+}

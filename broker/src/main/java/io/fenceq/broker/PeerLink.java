@@ -1,0 +1,93 @@
+package io.fenceq.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.fenceq.core.BrokerCore;
+import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.store.Member;
+import io.fenceq.transport.Connection;
+import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Frames;
+import io.fenceq.transport.Handshake;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection to another broker that receives frames of type I and sends type O, on the core thread. */
+final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionListener {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+
+    private final CoreLoop coreLoop;
+    private final Parser<I> parser;
+    private final @Nullable Function<Link<O>, LinkListener<I>> acceptor;
+    private @Nullable Connection connection;
+
+    /** Null until the core accepts the link, and after it closes the link. */
+    private @Nullable LinkListener<I> listener;
+
+    private PeerLink(CoreLoop coreLoop, Parser<I> parser, @Nullable Function<Link<O>, LinkListener<I>> acceptor) {
+        this.coreLoop = coreLoop;
+        this.parser = parser;
+        this.acceptor = acceptor;
+    }
+
+    static Link<GatewayFrame> connectToOwner(
+            CoreLoop coreLoop, Handshake local, Member owner, LinkListener<OwnerFrame> listener) {
+        PeerLink<OwnerFrame, GatewayFrame> link = new PeerLink<>(coreLoop, OwnerFrame.parser(), null);
+        link.listener = listener;
+        link.connection = Connection.connect(coreLoop.getEventLoop(), owner.peerAddress(), local, link);
+        return link;
+    }
+
+    static ConnectionListener acceptGateway(CoreLoop coreLoop, BrokerCore core) {
+        return new PeerLink<GatewayFrame, OwnerFrame>(coreLoop, GatewayFrame.parser(), core::acceptPeer);
+    }
+
+    @Override
+    public void send(O frame) {
+        byte[] body = frame.toByteArray();
+        requireNonNull(connection).send(Frames.allocateFrame(body.length).writeBytes(body));
+    }
+
+    @Override
+    public void close() {
+        listener = null;
+        requireNonNull(connection).close();
+    }
+
+    @Override
+    public void onOpen(Connection openConnection) {
+        connection = openConnection;
+        if (acceptor != null) coreLoop.runInCore(() -> listener = acceptor.apply(this));
+    }
+
+    @Override
+    public void onFrame(Connection source, ByteBuf body) {
+        LinkListener<I> receiver = listener;
+        if (receiver == null) return;
+        I frame;
+        try {
+            frame = parser.parseFrom(ByteBufUtil.getBytes(body));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("malformed frame from another broker", e);
+        }
+        coreLoop.runInCore(() -> receiver.onFrame(frame));
+    }
+
+    @Override
+    public void onClose(Connection source, String reason) {
+        LOG.debug("A connection to another broker ended: {}", reason);
+        LinkListener<I> receiver = listener;
+        listener = null;
+        if (receiver != null) coreLoop.runInCore(receiver::onClosed);
+    }
+}

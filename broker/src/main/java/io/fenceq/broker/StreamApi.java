@@ -1,0 +1,59 @@
+package io.fenceq.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpResponseWriter;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fenceq.protocol.v1.FenceqGrpc;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Serves the gRPC method OpenStream, and keeps the open streams. */
+final class StreamApi implements HttpService {
+    static final String PATH = "/" + FenceqGrpc.getOpenStreamMethod().getFullMethodName();
+
+    private static final ResponseHeaders HEADERS = ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(GrpcSerializationFormats.PROTO.mediaType())
+            .build();
+
+    private final Set<ClientStream> streams = ConcurrentHashMap.newKeySet();
+    private final CoreAccess coreAccess;
+
+    StreamApi(CoreAccess coreAccess) {
+        this.coreAccess = coreAccess;
+    }
+
+    @Override
+    public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
+        Http2Call call =
+                Http2Interceptor.findCall(requireNonNull(context.log().partial().channel()), request.headers());
+        var contentType = request.contentType();
+        if (call == null || contentType == null || !GrpcSerializationFormats.PROTO.isAccepted(contentType)) {
+            throw ApiException.createInvalidArgument(
+                    "OpenStream requires HTTP/2 and the content type application/grpc");
+        }
+        HttpResponseWriter response = HttpResponse.streaming();
+        ClientStream stream = new ClientStream(context, call, response, coreAccess);
+        streams.add(stream);
+        var unusedRemoval = context.log().whenComplete().thenRun(() -> streams.remove(stream));
+        response.write(HEADERS);
+        var unusedStart = response.whenConsumed()
+                .thenRunAsync(stream::start, context.eventLoop().withoutContext());
+        return response;
+    }
+
+    int getStreamCount() {
+        return streams.size();
+    }
+
+    /** Ends each stream once the requests that it has passed to the core are answered. */
+    void endStreams() {
+        streams.forEach(ClientStream::endForShutdown);
+    }
+}

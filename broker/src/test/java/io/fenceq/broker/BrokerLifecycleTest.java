@@ -1,0 +1,122 @@
+package io.fenceq.broker;
+
+import static io.fenceq.broker.TestBroker.BUFFER_BUDGET_BYTES;
+import static io.fenceq.broker.TestBroker.SHARD_COUNT;
+import static io.fenceq.broker.TestBroker.assertProblem;
+import static io.fenceq.broker.TestBroker.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.store.Store;
+import io.fenceq.store.testing.InMemoryCluster;
+import io.fenceq.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class BrokerLifecycleTest {
+    private final InMemoryCluster store = new InMemoryCluster(SHARD_COUNT);
+
+    @Test
+    void isAliveButUnavailableUntilStoreIsReached() throws Exception {
+        CompletableFuture<EventLoop> coreThread = new CompletableFuture<>();
+        CompletableFuture<Store> connection = new CompletableFuture<>();
+        try (TestBroker broker = new TestBroker("broker-0", BUFFER_BUDGET_BYTES, eventLoop -> {
+            coreThread.complete(eventLoop);
+            return connection;
+        })) {
+            assertEquals(200, broker.send("GET", "/healthz", "").statusCode());
+            assertEquals(0, broker.readMetric("fenceq_ready"));
+            for (String target : List.of("/readyz", "/v1/status", "/v1/queues/q")) {
+                assertProblem(503, "UNAVAILABLE", broker.send("GET", target, ""));
+            }
+            TestStream stream = new TestStream(broker.openChannel()).startReading();
+            assertEquals(ErrorCode.UNAVAILABLE, stream.waitForProblem().getCode());
+
+            connection.complete(store.connect(coreThread.join()));
+            waitUntil(() -> broker.readMetric("fenceq_ready") == 1);
+            broker.createQueue("q");
+        }
+    }
+
+    @Test
+    void forwardsToOwnerAndHandsShardsOverWhenStopped() throws Exception {
+        try (TestBroker first = TestBroker.start("broker-0", store, BUFFER_BUDGET_BYTES);
+                TestBroker second = TestBroker.start("broker-1", store, BUFFER_BUDGET_BYTES)) {
+            waitUntil(() -> isSettled(first, 2) && isSettled(second, 2));
+            first.call("PUT", "/v1/queues/q", "{'orderingGroup':'q','partitionCount':" + SHARD_COUNT + "}");
+            for (int index = 0; index < 50; index++) {
+                second.call("POST", "/v1/queues/q/tasks", "{'taskKey':'" + index + "','payload':''}");
+            }
+            assertTrue(second.call("GET", "/v1/queues/q", "")
+                    .findValuesAsText("owner")
+                    .contains("broker-0"));
+
+            TestStream stream = new TestStream(first.openChannel()).startReading();
+            stream.waitForFrame(frame -> true);
+            CompletableFuture<Void> stopped = CompletableFuture.runAsync(first::stopBroker);
+            stream.waitForFrame(ServerFrame::getGoAway);
+            stream.call.halfClose();
+            stopped.get(TestBroker.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+            assertEquals(SHARD_COUNT, second.readMetric("fenceq_owned_shards"));
+            assertEquals(50, second.countTasks("q"));
+        }
+    }
+
+    @Test
+    void namesPortThatIsInUse() throws Exception {
+        try (ServerSocket occupant = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String used = "127.0.0.1:" + occupant.getLocalPort();
+            for (BrokerConfig config : List.of(
+                    new BrokerConfig("a", used, "127.0.0.1:0", null, 1, BUFFER_BUDGET_BYTES),
+                    new BrokerConfig("a", "127.0.0.1:0", used, null, 1, BUFFER_BUDGET_BYTES))) {
+                IOException failure = assertThrows(
+                        IOException.class,
+                        () -> Broker.start(config, eventLoop -> new CompletableFuture<>(), cause -> {}));
+                assertTrue(
+                        failure.getMessage().matches("cannot listen on " + used + ": .*in use"), failure.getMessage());
+            }
+        }
+    }
+
+    @Test
+    void requiresAdvertisedHostForWildcardAddress() {
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> new BrokerConfig("a", "127.0.0.1:0", "[::]:0", null, 1, BUFFER_BUDGET_BYTES));
+    }
+
+    @Test
+    void reportsExceptionFromCoreAndRunsNothingAfterIt() throws Exception {
+        CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+        CoreLoop coreLoop = new CoreLoop(fatalError::complete);
+        IllegalStateException violation = new IllegalStateException("violated invariant");
+        AtomicBoolean hasContinued = new AtomicBoolean();
+        coreLoop.execute(() -> {
+            throw violation;
+        });
+        coreLoop.execute(() -> hasContinued.set(true));
+        EventLoops.stopEventLoop(coreLoop.getEventLoop());
+        assertSame(violation, fatalError.getNow(null));
+        assertFalse(hasContinued.get());
+    }
+
+    private static boolean isSettled(TestBroker broker, int memberCount) throws Exception {
+        JsonNode status = broker.call("GET", "/v1/status", "");
+        return status.required("isSettled").booleanValue()
+                && status.required("members").size() == memberCount;
+    }
+}

@@ -1,0 +1,114 @@
+package io.fenceq.broker;
+
+import static io.fenceq.broker.TestBroker.assertProblem;
+import static io.fenceq.broker.TestBroker.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.store.testing.InMemoryCluster;
+import io.grpc.CallOptions;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import java.net.Socket;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FlowControlTest {
+    private static final long SMALL_BUDGET_BYTES = 200 << 10;
+
+    /** About 10 KiB. Each request lacks an operation, and gets a response several times its size. */
+    private static final List<Request> BATCH =
+            Collections.nCopies(1_000, Request.newBuilder().setId(1L << 55).build());
+
+    /** Far more than the HTTP/2 window and the broker's limits let through. */
+    private static final int MAX_BATCH_COUNT = 1_000;
+
+    @Test
+    void pausesClientThatDoesNotReadAndResumesWithoutLoss() throws Exception {
+        try (TestBroker broker = TestBroker.start()) {
+            TestStream stream = new TestStream(broker.openChannel());
+            int batchCount = sendUntilPaused(stream);
+            broker.createQueue("served-meanwhile");
+
+            stream.startReading().call.halfClose();
+            assertEquals(batchCount * BATCH.size(), stream.countResponses());
+        }
+    }
+
+    @Test
+    void closesClientThatDoesNotReadOnceOutputExceedsBudget() throws Exception {
+        try (TestBroker broker = startWithSmallBudget()) {
+            TestStream stream = new TestStream(broker.openChannel());
+            waitUntil(() -> broker.readMetric("fenceq_client_streams") == 1);
+            for (int index = 0; index < 20; index++) stream.sendRequests(BATCH);
+            waitUntil(() -> broker.readMetric("fenceq_client_streams") == 0);
+            waitUntil(() -> broker.readMetric("fenceq_client_output_bytes") == 0);
+
+            TestStream readingStream = new TestStream(broker.openChannel()).startReading();
+            readingStream.sendRequests(BATCH);
+            readingStream.call.halfClose();
+            assertEquals(BATCH.size(), readingStream.countResponses());
+        }
+    }
+
+    @Test
+    void refusesLargeUploadsWhileOthersHoldBudget() throws Exception {
+        try (TestBroker broker = startWithSmallBudget()) {
+            broker.createQueue("q");
+            String largeBody = "{'taskKey':'a','payload':'" + "x".repeat(100 << 10) + "'}";
+            try (Socket socket = new Socket()) {
+                socket.connect(broker.getSocketAddress());
+                String incompleteRequest =
+                        "POST /v1/tasks HTTP/1.1\r\ncontent-length: 999999\r\n\r\n" + " ".repeat(150 << 10);
+                socket.getOutputStream().write(incompleteRequest.getBytes(UTF_8));
+                waitUntil(() -> broker.readMetric("fenceq_client_input_bytes") >= 150 << 10);
+                assertProblem(429, "OVERLOADED", broker.send("POST", "/v1/queues/q/tasks", largeBody));
+
+                TestStream stream = new TestStream(broker.openChannel()).startReading();
+                stream.call.sendMessage(new byte[1 << 20]);
+                assertEquals(ErrorCode.OVERLOADED, stream.waitForProblem().getCode());
+                StatusRuntimeException failure = assertThrows(
+                        StatusRuntimeException.class,
+                        () -> ClientCalls.blockingUnaryCall(
+                                broker.openChannel(),
+                                TestStream.acceptRawRequests(FenceqGrpc.getEnqueueTaskMethod()),
+                                CallOptions.DEFAULT,
+                                new byte[1 << 20]));
+                assertEquals(
+                        ErrorCode.OVERLOADED,
+                        failure.getTrailers().get(Problems.TRAILER).getCode());
+                broker.call("POST", "/v1/queues/q/tasks", "{'taskKey':'small','payload':''}");
+            }
+            waitUntil(() -> broker.readMetric("fenceq_client_input_bytes") == 0);
+            broker.call("POST", "/v1/queues/q/tasks", largeBody);
+        }
+    }
+
+    private static TestBroker startWithSmallBudget() throws Exception {
+        return TestBroker.start("broker-0", new InMemoryCluster(TestBroker.SHARD_COUNT), SMALL_BUDGET_BYTES);
+    }
+
+    /** Returns the number of batches sent before the broker granted no further window for a second. */
+    private static int sendUntilPaused(TestStream stream) throws Exception {
+        waitUntil(stream.call::isReady);
+        int batchCount = 0;
+        for (int idleMillis = 0; idleMillis < 1_000; ) {
+            if (stream.call.isReady()) {
+                stream.sendRequests(BATCH);
+                assertTrue(++batchCount < MAX_BATCH_COUNT, "the broker did not pause the client");
+                idleMillis = 0;
+            } else {
+                Thread.sleep(5);
+                idleMillis += 5;
+            }
+        }
+        return batchCount;
+    }
+}

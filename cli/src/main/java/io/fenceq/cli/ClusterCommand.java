@@ -1,0 +1,87 @@
+package io.fenceq.cli;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "cluster",
+        description = "Start or stop a cluster on this machine.",
+        subcommands = {ClusterCommand.UpCommand.class, ClusterCommand.DownCommand.class})
+final class ClusterCommand {
+    static final class DataDirectoryOption {
+        @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds the data, the logs and cluster.json.")
+        Path path = Path.of("data");
+    }
+
+    @Command(
+            name = "up",
+            description = "Start a cluster with one process per node, on new or existing data.",
+            showDefaultValues = true,
+            sortOptions = false)
+    static final class UpCommand implements Callable<Integer> {
+        @Mixin
+        DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+        @Option(names = "--brokers", paramLabel = "N", description = "The number of brokers.")
+        int brokerCount = 3;
+
+        @Option(names = "--stores", paramLabel = "N", description = "The number of store nodes.")
+        int storeCount = 3;
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "PORT",
+                description = "The first of two ports per broker and one per store node. 0 selects free ports.")
+        int basePort = 7400;
+
+        @Option(names = "--detach", description = "Return once the cluster is ready, and leave it running.")
+        boolean isDetached;
+
+        @Mixin
+        StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            ClusterOptions options = new ClusterOptions(
+                    dataDirectory.path, brokerCount, storeCount, basePort, timeouts.rate, timeouts.timeoutMillis);
+            LocalCluster cluster = LocalCluster.start(options);
+            if (isDetached) cluster.detach();
+
+            PrintStream out = System.out;
+            for (ClusterNode node : cluster.getBrokers()) printNode(node, "http://" + node.httpAddress());
+            for (ClusterNode node : cluster.getStores()) printNode(node, String.valueOf(node.address()));
+            out.println("Client addresses: " + String.join(",", cluster.getHttpAddresses()));
+            out.println("Logs and cluster.json: " + options.dataDirectory());
+            if (isDetached) {
+                out.println("The cluster is ready. Stop it with: fenceq cluster down --data-dir "
+                        + options.dataDirectory());
+            } else {
+                out.println("The cluster is ready. Stop it with Ctrl-C.");
+                cluster.waitForExit();
+            }
+            return 0;
+        }
+
+        private static void printNode(ClusterNode node, String address) {
+            System.out.printf("%-10s %-23s pid %d%n", node.name(), address, node.pid());
+        }
+    }
+
+    @Command(name = "down", description = "Stop a cluster and keep its data.", showDefaultValues = true)
+    static final class DownCommand implements Callable<Integer> {
+        @Mixin
+        DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            int stoppedCount = LocalCluster.stopCluster(dataDirectory.path);
+            System.out.println("Stopped " + stoppedCount + " nodes. The data stays in " + dataDirectory.path + ".");
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.fenceq.cli;
+
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+
+/**
+ * Assigns names, ports, files and commands to the nodes of a local cluster. From the base port upward lie the brokers'
+ * client ports, the store nodes' ports, and the brokers' ports for each other.
+ */
+final class ClusterLayout {
+    private static final String HOST = "127.0.0.1";
+
+    // Free ranges are sought below the ports that the operating system gives to outgoing connections.
+    private static final int MIN_RANDOM_PORT = 20_000;
+    private static final int MAX_RANDOM_PORT = 32_767;
+    private static final int MAX_PORT_ATTEMPTS = 100;
+
+    private ClusterLayout() {}
+
+    /** Returns the nodes, without process IDs, or throws if one of their ports is in use. */
+    static List<ClusterNode> planNodes(ClusterOptions options) throws IOException {
+        int basePort = selectBasePort(options);
+        int firstStorePort = basePort + options.brokerCount();
+        int firstPeerPort = firstStorePort + options.storeCount();
+        Map<String, String> addressByStoreName = new LinkedHashMap<>();
+        for (int index = 0; index < options.storeCount(); index++) {
+            addressByStoreName.put(ClusterNode.STORE_ROLE + "-" + index, formatAddress(firstStorePort + index));
+        }
+
+        List<String> javaCommand = NodeJvm.createJavaCommand(options.brokerCount() + options.storeCount());
+        Path directory = options.dataDirectory();
+        List<ClusterNode> nodes = new ArrayList<>();
+        for (int index = 0; index < options.brokerCount(); index++) {
+            String name = ClusterNode.BROKER_ROLE + "-" + index;
+            String httpAddress = formatAddress(basePort + index);
+            List<String> command = createCommand(javaCommand, directory, ClusterNode.BROKER_ROLE, name);
+            command.add("--listen=" + httpAddress);
+            command.add("--peer-listen=" + formatAddress(firstPeerPort + index));
+            command.add("--store=" + String.join(",", addressByStoreName.values()));
+            nodes.add(new ClusterNode(
+                    name, ClusterNode.BROKER_ROLE, 0, httpAddress, null, null, getLogFile(directory, name), command));
+        }
+        String storeNodes =
+                addressByStoreName.entrySet().stream().map(Object::toString).collect(Collectors.joining(","));
+        addressByStoreName.forEach((name, address) -> {
+            String storeDirectory = directory.resolve(name).toString();
+            List<String> command = createCommand(javaCommand, directory, ClusterNode.STORE_ROLE, name);
+            command.add("--data-dir=" + storeDirectory);
+            command.add("--nodes=" + storeNodes);
+            command.add("--store-timeout-rate=" + options.storeTimeoutRate());
+            command.add("--store-timeout-millis=" + options.storeTimeoutMillis());
+            nodes.add(new ClusterNode(
+                    name,
+                    ClusterNode.STORE_ROLE,
+                    0,
+                    null,
+                    address,
+                    storeDirectory,
+                    getLogFile(directory, name),
+                    command));
+        });
+        return nodes;
+    }
+
+    static Path getPidFile(Path dataDirectory, String nodeName) {
+        return dataDirectory.resolve(nodeName + ".pid");
+    }
+
+    private static String getLogFile(Path dataDirectory, String nodeName) {
+        return dataDirectory.resolve(nodeName + ".log").toString();
+    }
+
+    private static List<String> createCommand(List<String> javaCommand, Path dataDirectory, String role, String name) {
+        List<String> command = new ArrayList<>(javaCommand);
+        command.addAll(List.of(role, "--name=" + name, "--pid-file=" + getPidFile(dataDirectory, name)));
+        return command;
+    }
+
+    private static String formatAddress(int port) {
+        return HOST + ":" + port;
+    }
+
+    private static int selectBasePort(ClusterOptions options) throws IOException {
+        int portCount = options.getPortCount();
+        boolean isRandom = options.basePort() == 0;
+        for (int attempt = 1; ; attempt++) {
+            int basePort = isRandom
+                    ? ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT - portCount)
+                    : options.basePort();
+            try {
+                for (int port = basePort; port < basePort + portCount; port++) checkPortIsFree(port);
+                return basePort;
+            } catch (IOException e) {
+                if (!isRandom || attempt == MAX_PORT_ATTEMPTS) throw e;
+            }
+        }
+    }
+
+    /** Otherwise another cluster on these ports would answer in place of the new nodes. */
+    private static void checkPortIsFree(int port) throws IOException {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(InetAddresses.forString(HOST), port));
+        } catch (IOException e) {
+            throw new IOException(
+                    "cannot listen on " + formatAddress(port) + ": " + e.getMessage() + "; choose another --base-port",
+                    e);
+        }
+    }
+}

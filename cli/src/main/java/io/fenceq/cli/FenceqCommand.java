@@ -1,0 +1,64 @@
+package io.fenceq.cli;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line. */
+@Command(
+        name = "fenceq",
+        description = "A distributed task queue with per-key order.",
+        subcommands = {ClusterCommand.class, BrokerCommand.class, StoreCommand.class})
+public final class FenceqCommand {
+    /** Starts the one line that explains why a command failed. */
+    static final String ERROR_PREFIX = "fenceq: ";
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean isHelpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new FenceqCommand())
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setParameterExceptionHandler(FenceqCommand::reportUsageError)
+                .setExecutionExceptionHandler((exception, command, parseResult) -> {
+                    if (!(exception instanceof IOException || exception instanceof IllegalArgumentException)) {
+                        throw exception;
+                    }
+                    command.getErr().println(ERROR_PREFIX + describeFailure(exception));
+                    return 1;
+                });
+    }
+
+    /** Returns the message of {@code failure}, with the reason that some file exceptions give only by their type. */
+    static String describeFailure(Exception failure) {
+        if (failure instanceof FileSystemException fileFailure && fileFailure.getReason() == null) {
+            if (failure instanceof AccessDeniedException) return failure.getMessage() + ": permission denied";
+            if (failure instanceof NoSuchFileException) return failure.getMessage() + ": no such file or directory";
+            if (failure instanceof FileAlreadyExistsException) return failure.getMessage() + ": a file has this name";
+        }
+        return failure.getMessage() != null ? failure.getMessage() : failure.toString();
+    }
+
+    private static int reportUsageError(ParameterException exception, String[] arguments) {
+        CommandLine command = exception.getCommandLine();
+        command.getErr().println(ERROR_PREFIX + exception.getMessage());
+        command.usage(command.getErr());
+        return CommandLine.ExitCode.USAGE;
+    }
+}

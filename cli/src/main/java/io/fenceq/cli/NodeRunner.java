@@ -1,0 +1,61 @@
+package io.fenceq.cli;
+
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** Runs a broker or store node in the foreground until SIGTERM or SIGINT. A picocli mixin. */
+final class NodeRunner {
+    interface NodeStarter {
+        AutoCloseable startNode(Consumer<Throwable> onFatalError) throws IOException;
+    }
+
+    @Option(names = "--pid-file", paramLabel = "FILE", description = "Hold the process ID in FILE while running.")
+    @Nullable
+    Path pidFile;
+
+    /** Returns only by throwing. The process exits with status 0 after a graceful stop. */
+    int runNode(NodeStarter starter) throws IOException, InterruptedException {
+        FileChannel claim = pidFile == null ? null : PidFile.claimFile(pidFile);
+        CompletableFuture<AutoCloseable> node = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "fenceq-shutdown"));
+        try {
+            node.complete(starter.startNode(NodeRunner::haltProcess));
+            new CountDownLatch(1).await();
+            throw new AssertionError("nothing counts the latch down");
+        } finally {
+            node.cancel(false);
+            Reference.reachabilityFence(claim); // A collected channel would release its lock.
+        }
+    }
+
+    /** Halts, because the JVM would otherwise exit with the status of the signal. */
+    private static void stopNode(CompletableFuture<AutoCloseable> pendingNode) {
+        AutoCloseable node = pendingNode.exceptionally(startFailure -> null).join();
+        if (node == null) return;
+        try {
+            node.close();
+        } catch (Exception e) {
+            haltProcess(e);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    static void haltProcess(Throwable cause) {
+        try {
+            Logger log = LoggerFactory.getLogger(NodeRunner.class);
+            log.error("The node stops after a fatal error", cause);
+            System.err.println(FenceqCommand.ERROR_PREFIX + cause);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

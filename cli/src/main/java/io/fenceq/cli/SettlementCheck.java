@@ -1,0 +1,85 @@
+package io.fenceq.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.NodeStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the nodes of a cluster whether they have finished starting and moving shards. */
+final class SettlementCheck {
+    private static final int TIMEOUT_MILLIS = 5_000;
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private SettlementCheck() {}
+
+    /** Returns why {@code brokers} disagree on the membership or lack their assigned shards, or null. */
+    static @Nullable String findBrokerObstacle(List<ClusterNode> brokers) {
+        if (brokers.isEmpty()) return "no broker is running";
+        Set<String> expectedNames = brokers.stream().map(ClusterNode::name).collect(Collectors.toSet());
+        Set<Long> viewVersions = new HashSet<>();
+        for (ClusterNode broker : brokers) {
+            JsonNode status;
+            try {
+                status = fetchStatus(broker);
+            } catch (IOException e) {
+                return broker.name() + ": " + e.getMessage();
+            }
+            Set<String> memberNames = new HashSet<>();
+            for (JsonNode member : status.required("members")) {
+                if (!member.required("isDraining").asBoolean()) {
+                    memberNames.add(member.required("name").asText());
+                }
+            }
+            if (!memberNames.equals(expectedNames)) return broker.name() + " sees the members " + memberNames;
+            if (!status.required("isSettled").asBoolean()) {
+                return broker.name() + " owns " + status.required("ownedShardCount") + " shards and is assigned "
+                        + status.required("assignedShardCount");
+            }
+            viewVersions.add(status.required("viewVersion").asLong());
+        }
+        return viewVersions.size() == 1 ? null : "the brokers have the membership versions " + viewVersions;
+    }
+
+    /** Returns why {@code stores} would not all count toward a majority after a crash, or null if they would. */
+    static @Nullable String findStoreObstacle(List<ClusterNode> stores) throws InterruptedException {
+        for (ClusterNode store : stores) {
+            try {
+                NodeStatus status =
+                        StoreAdmin.getStatus(requireNonNull(store.address()), Duration.ofMillis(TIMEOUT_MILLIS));
+                if (!status.groups().stream().allMatch(group -> group.canServeReads())) {
+                    return store.name() + " has not caught up";
+                }
+            } catch (IOException e) {
+                return store.name() + ": " + e.getMessage();
+            }
+        }
+        return null;
+    }
+
+    private static JsonNode fetchStatus(ClusterNode broker) throws IOException {
+        var connection = (HttpURLConnection) URI.create("http://" + broker.httpAddress() + "/v1/status")
+                .toURL()
+                .openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(TIMEOUT_MILLIS);
+        boolean isOk = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+        try (InputStream body = isOk ? connection.getInputStream() : connection.getErrorStream()) {
+            JsonNode document = JSON.readTree(body);
+            if (!isOk) throw new IOException(document.path("detail").asText());
+            return document;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.fenceq.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceq.store.raft.StoreNode;
+import io.fenceq.store.raft.StoreNodeOptions;
+import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.state.StorageResources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Its options are checked in {@link #call}, because picocli would also require them of the subcommands. */
+@Command(
+        name = "store",
+        description = "Run one store node in the foreground. SIGTERM stops it gracefully.",
+        showDefaultValues = true,
+        sortOptions = false,
+        subcommands = {StoreCommand.InitCommand.class, StoreCommand.ReplicasCommand.class})
+final class StoreCommand implements Callable<Integer> {
+    @Option(names = "--name", paramLabel = "NAME", description = "Required. This node's name in --nodes.")
+    @Nullable
+    String name;
+
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "Required. Holds all of the node's state.")
+    @Nullable
+    Path dataDirectory;
+
+    @Option(
+            names = "--nodes",
+            split = ",",
+            paramLabel = "NAME=HOST:PORT",
+            description = "Required. All store nodes, including this one.")
+    @Nullable
+    Map<String, String> addressByNodeName;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "The address to listen on, if not this node's address in --nodes.")
+    @Nullable
+    String listenAddress;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "The number of shards. The same on every node and at every start.")
+    int shardCount = StoreNodeOptions.DEFAULT_SHARD_COUNT;
+
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            description = "The number of Raft groups. The same on every node and at every start.")
+    int groupCount = StoreNodeOptions.DEFAULT_GROUP_COUNT;
+
+    @Option(names = "--memory-mib", paramLabel = "MIB", description = "The memory for caches and write buffers.")
+    int memoryMebibytes = (int) (StorageResources.DEFAULT_MEMORY_BUDGET_BYTES >> 20);
+
+    @Mixin
+    StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
+
+    @Mixin
+    NodeRunner runner = new NodeRunner();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        StoreNodeOptions options = createNodeOptions();
+        return runner.runNode(onFatalError -> StoreNode.start(options, onFatalError));
+    }
+
+    private StoreNodeOptions createNodeOptions() {
+        checkArgument(
+                name != null && dataDirectory != null && addressByNodeName != null,
+                "store requires --name, --data-dir and --nodes");
+        StoreNodeOptions options = StoreNodeOptions.of(dataDirectory, name, addressByNodeName)
+                .withShardCount(shardCount)
+                .withGroupCount(groupCount)
+                .withMemoryBudgetBytes((long) memoryMebibytes << 20)
+                .withWriteTimeouts(timeouts.rate, timeouts.timeoutMillis);
+        return listenAddress == null ? options : options.withListenAddress(listenAddress);
+    }
+
+    @Command(
+            name = "init",
+            description = "Create a cluster from store nodes that are all running and empty. Changes no other cluster.",
+            showDefaultValues = true)
+    static final class InitCommand implements Callable<Integer> {
+        @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "Any store node.")
+        String address = "";
+
+        @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for all nodes.")
+        int timeoutSeconds = 60;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            StoreAdmin.initializeCluster(address, Duration.ofSeconds(timeoutSeconds));
+            System.out.println("The cluster is initialized.");
+            return 0;
+        }
+    }
+
+    @Command(name = "replicas", description = "List, add or remove the store's replicas.", showDefaultValues = true)
+    static final class ReplicasCommand implements Callable<Integer> {
+        private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+
+        @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "A replica that stays.")
+        String address = "";
+
+        @Option(names = "--add", split = ",", paramLabel = "NAME", description = "Running nodes that all --nodes list.")
+        Set<String> addedNames = new HashSet<>();
+
+        @Option(names = "--remove", split = ",", paramLabel = "NAME", description = "Current replicas.")
+        Set<String> removedNames = new HashSet<>();
+
+        @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for the change.")
+        int timeoutSeconds = 600;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            StoreAdmin.getStatus(address, STATUS_TIMEOUT); // Reports a wrong address early.
+            if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
+                StoreAdmin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
+            }
+            StoreAdmin.getStatus(address, STATUS_TIMEOUT).replicaNames().forEach(System.out::println);
+            return 0;
+        }
+    }
+}

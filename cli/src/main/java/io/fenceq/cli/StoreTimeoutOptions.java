@@ -1,0 +1,20 @@
+package io.fenceq.cli;
+
+import picocli.CommandLine.Option;
+
+/** The options that inject write timeouts into store nodes. A picocli mixin. */
+final class StoreTimeoutOptions {
+    // Off by default, because it delays writes on purpose. Turn it on to test a cluster or an application against
+    // uncertain writes; see journal/lease-protocol.md.
+    @Option(
+            names = "--store-timeout-rate",
+            paramLabel = "FRACTION",
+            description = "For tests: the fraction of write requests, 0 to 1, that time out with an unknown outcome.")
+    double rate;
+
+    @Option(
+            names = "--store-timeout-millis",
+            paramLabel = "MILLIS",
+            description = "The time after which such a timeout is reported.")
+    long timeoutMillis = 1000;
+}

@@ -70,6 +70,7 @@ public final class LoadRun implements AutoCloseable {
     private final BrokerMetrics brokerMetrics;
     private final QueueAdmin queues;
     private final ProducerPool producers;
+    private final Operator operator;
     private final WorkerPool workers;
     private long measuredStartNanos;
     private long endNanos;
@@ -98,7 +99,8 @@ public final class LoadRun implements AutoCloseable {
                 context,
                 new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
                 this::createClientOptions);
-        workers = new WorkerPool(context, clients);
+        operator = new Operator(context, clients.get(0));
+        workers = new WorkerPool(context, clients, operator);
     }
 
     /** Keeps each event loop mostly idle, because time spent in its queue counts as dispatch latency. */
@@ -222,6 +224,11 @@ public final class LoadRun implements AutoCloseable {
         producers.waitUntilSent();
         workers.stopUnreliableWorkers();
         long deadlineNanos = System.nanoTime() + SECONDS.toNanos(workload.drainTimeoutSeconds());
+        operator.stopOperations();
+        while (!operator.isIdle() && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(DRAIN_POLL_MILLIS);
+        }
+        operator.resumeAll();
         while ((producers.hasPendingEnqueues() || checker.hasOpenTasks()) && System.nanoTime() < deadlineNanos) {
             Thread.sleep(DRAIN_POLL_MILLIS);
         }
@@ -271,6 +278,7 @@ public final class LoadRun implements AutoCloseable {
         monitor.shutdownNow();
         producers.close();
         workers.close();
+        operator.close();
         clients.forEach(FenceqClient::close);
         resources.close();
         timer.stop();

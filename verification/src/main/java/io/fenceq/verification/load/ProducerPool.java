@@ -9,8 +9,6 @@ import io.fenceq.client.FenceqException;
 import io.fenceq.client.OrderingKeySuspendedException;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
-import io.fenceq.protocol.v1.GetTaskRequest;
-import io.fenceq.protocol.v1.Request;
 import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.history.TaskHistory;
 import io.fenceq.verification.report.Counter;
@@ -191,23 +189,19 @@ final class ProducerPool implements AutoCloseable {
     }
 
     private void readStatus(TaskHistory history) {
-        TaskDescription task = history.getDescription();
-        TaskCodec codec = context.codec();
-        var request = GetTaskRequest.newBuilder()
-                .setQueue(codec.getQueueName(task.queueIndex()))
-                .setTaskKey(codec.getTaskKey(task.index()));
-        if (task.keyIndex() != TaskDescription.NO_KEY) {
-            request.setOrderingKey(codec.getOrderingKey(task.keyIndex()));
-        }
         long sentNanos = System.nanoTime();
-        repeatClient.callAsync(Request.newBuilder().setGetTask(request).build()).whenComplete((response, error) -> {
-            if (error != null) {
-                context.checkRetryable(error, "GetTask of an acknowledged task");
-            } else {
-                context.checker().getReads().recordTaskStatus(history, sentNanos, response.getGetTask());
-            }
-            endedRepeatCount.increment();
-        });
+        repeatClient
+                .callAsync(context.codec()
+                        .createStatusRequest(history.getDescription())
+                        .build())
+                .whenComplete((response, error) -> {
+                    if (error != null) {
+                        context.checkRetryable(error, "GetTask of an acknowledged task");
+                    } else {
+                        context.checker().getReads().recordTaskStatus(history, sentNanos, response.getGetTask());
+                    }
+                    endedRepeatCount.increment();
+                });
     }
 
     private void checkRepeatFailure(TaskDescription task, boolean isConflicting, Throwable error) {

@@ -39,7 +39,9 @@ final class QueueAdmin {
                     .setQueue(context.codec().getQueueName(index))
                     .setOrderingGroup(context.codec().getGroupName(index))
                     .setPartitionCount(queues.partitionCount())
-                    .setSettings(QueueSettings.newBuilder().setLeaseMillis(queues.leaseMillis()));
+                    .setSettings(QueueSettings.newBuilder()
+                            .setLeaseMillis(queues.leaseMillis())
+                            .setDeadLetter(context.workload().hasOperator() && Operator.isDeadLettering(index)));
             return clients.get(index % clients.size())
                     .callAsync(Request.newBuilder().setCreateQueue(request).build());
         });

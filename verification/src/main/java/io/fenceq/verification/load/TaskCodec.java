@@ -3,7 +3,9 @@ package io.fenceq.verification.load;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fenceq.client.TaskRequest;
+import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.workload.Workload;
 import java.nio.ByteBuffer;
@@ -35,6 +37,7 @@ final class TaskCodec {
                 queues.countPerGroup(),
                 queues.partitionCount(),
                 queues.leaseMillis(),
+                workload.hasOperator(),
                 workload.workers().poolCount());
         queuePrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".g" + generatorIndex + ".";
         queueNames = new String[queues.count()];
@@ -74,6 +77,16 @@ final class TaskCodec {
         return task.keyIndex() == TaskDescription.NO_KEY
                 ? request
                 : request.withOrderingKey(getOrderingKey(task.keyIndex()));
+    }
+
+    Request.Builder createStatusRequest(TaskDescription task) {
+        var request = GetTaskRequest.newBuilder()
+                .setQueue(getQueueName(task.queueIndex()))
+                .setTaskKey(getTaskKey(task.index()));
+        if (task.keyIndex() != TaskDescription.NO_KEY) {
+            request.setOrderingKey(getOrderingKey(task.keyIndex()));
+        }
+        return Request.newBuilder().setGetTask(request);
     }
 
     /** Returns incompressible bytes that depend on the run and the task. */

@@ -3,10 +3,7 @@ package io.fenceq.verification.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.client.FenceqClient;
-import io.fenceq.client.FenceqException;
-import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
-import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;
 import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
@@ -22,7 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A polling worker without the SDK's protections. It abandons tasks, answers after its lease has expired, and sends
- * requests that contradict each other, of which the cluster must reject the stale ones.
+ * requests that contradict each other, of which the cluster must reject the stale ones. It passes some
+ * tasks to the operator.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // sendRequest turns every failure into a response.
 final class UnreliableWorker {
@@ -30,6 +28,9 @@ final class UnreliableWorker {
     private static final long POLL_WAIT_MILLIS = 500;
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long MAX_RETRY_DELAY_MILLIS = 500;
+
+    private static final double REPAIRED_FRACTION = 0.25;
+    private static final double PAUSED_FRACTION = 0.05;
 
     private enum Behavior {
         COMPLETE_TWICE,
@@ -45,16 +46,17 @@ final class UnreliableWorker {
 
     private final RunContext context;
     private final ReceiptRecorder receipts;
-    private final FenceqClient client;
+    private final ProblemCaller caller;
+    private final Operator operator;
     private final String subscription;
     private final int workerIndex;
     private volatile boolean isPolling = true;
-    private volatile boolean isClosed;
 
-    UnreliableWorker(RunContext context, FenceqClient client, String subscription, int workerIndex) {
+    UnreliableWorker(RunContext context, FenceqClient client, Operator operator, String subscription, int workerIndex) {
         this.context = context;
         this.receipts = new ReceiptRecorder(context);
-        this.client = client;
+        this.caller = new ProblemCaller(client);
+        this.operator = operator;
         this.subscription = subscription;
         this.workerIndex = workerIndex;
     }
@@ -65,9 +67,9 @@ final class UnreliableWorker {
     }
 
     /** Sends nothing more. */
-    synchronized void close() {
+    void close() {
         isPolling = false;
-        isClosed = true;
+        caller.stopCalls();
     }
 
     void pollTasks() {
@@ -81,7 +83,7 @@ final class UnreliableWorker {
                 .setWorkerId("unreliable-" + workerIndex)
                 .setRequestId(UUID.randomUUID().toString());
         long sentNanos = System.nanoTime();
-        sendRequest(Request.newBuilder().setLeaseTasks(request).build()).thenAccept(response -> {
+        caller.sendRequest(Request.newBuilder().setLeaseTasks(request).build()).thenAccept(response -> {
             if (response.hasProblem()) {
                 context.checkRetryable(response.getProblem(), "LeaseTasks");
             }
@@ -89,14 +91,22 @@ final class UnreliableWorker {
                 AttemptHistory attempt = context.recordHandOut(task, workerIndex, false, sentNanos);
                 if (attempt != null) {
                     context.statistics().incrementCounter(Counter.UNRELIABLE_HAND_OUT);
-                    handleTask(attempt, task.getReceipt());
+                    handleTask(attempt, task);
                 }
             }
             context.scheduleAction(MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS), this::pollTasks);
         });
     }
 
-    private void handleTask(AttemptHistory attempt, String receipt) {
+    private void handleTask(AttemptHistory attempt, LeasedTask task) {
+        double choice = ThreadLocalRandom.current().nextDouble();
+        if (choice < REPAIRED_FRACTION && operator.startRepair(attempt, task)) {
+            return;
+        }
+        if (choice > 1 - PAUSED_FRACTION) {
+            operator.startPause(attempt.getTask().getDescription());
+        }
+        String receipt = task.getReceipt();
         Behavior[] behaviors = Behavior.values();
         switch (behaviors[ThreadLocalRandom.current().nextInt(behaviors.length)]) {
             case COMPLETE_TWICE -> completeTask(attempt, receipt).thenRun(() -> completeTask(attempt, receipt));
@@ -157,20 +167,9 @@ final class UnreliableWorker {
         Request request = builder.build();
         receipts.recordRequest(attempt, request);
         long sentNanos = System.nanoTime();
-        return sendRequest(request).thenApply(response -> {
+        return caller.sendRequest(request).thenApply(response -> {
             receipts.recordResponse(attempt, request, response, sentNanos);
             return response;
-        });
-    }
-
-    private synchronized CompletableFuture<Response> sendRequest(Request request) {
-        if (isClosed) {
-            return new CompletableFuture<>();
-        }
-        return client.callAsync(request).exceptionally(error -> {
-            Throwable cause = RunContext.unwrapError(error);
-            ErrorCode code = cause instanceof FenceqException failure ? failure.getCode() : ErrorCode.OUTCOME_UNKNOWN;
-            return Problems.createResponse(code, String.valueOf(cause.getMessage()));
         });
     }
 }

@@ -25,13 +25,15 @@ final class WorkerPool implements AutoCloseable {
     private final RunContext context;
     private final Workload.Workers settings;
     private final List<FenceqClient> clients;
+    private final Operator operator;
     private final List<Worker> workers = new ArrayList<>();
     private final List<Worker> stoppingWorkers = new ArrayList<>();
     private final List<UnreliableWorker> unreliableWorkers = new ArrayList<>();
     private int startedWorkerCount;
 
     /** The workers are spread evenly over {@code clients}. */
-    WorkerPool(RunContext context, List<FenceqClient> clients) {
+    WorkerPool(RunContext context, List<FenceqClient> clients, Operator operator) {
+        this.operator = operator;
         this.context = context;
         this.settings = context.workload().workers();
         this.clients = clients;
@@ -45,7 +47,11 @@ final class WorkerPool implements AutoCloseable {
         });
         for (int index = 0; index < settings.unreliableCount(); index++) {
             var worker = new UnreliableWorker(
-                    context, clients.get(index % clients.size()), getSubscription(index), startedWorkerCount++);
+                    context,
+                    clients.get(index % clients.size()),
+                    operator,
+                    getSubscription(index),
+                    startedWorkerCount++);
             unreliableWorkers.add(worker);
             worker.pollTasks();
         }

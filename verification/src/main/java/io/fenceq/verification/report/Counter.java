@@ -18,6 +18,9 @@ public enum Counter {
     WATERMARK_SAMPLE,
     /** Hand-outs to the workers that abandon tasks or answer late. */
     UNRELIABLE_HAND_OUT,
+    /** Retries, cancellations and redrives by the operator. */
+    REPAIR,
+    PAUSE,
     STALE_ATTEMPT,
     STALE_EPOCH,
     /** Hand-outs of tasks that an earlier run left in the queues. */

@@ -16,6 +16,7 @@ public record Workload(
         double delayedFraction,
         int watermarkSamplesPerSecond,
         boolean requiresStoreTimeouts,
+        boolean hasOperator,
         Queues queues,
         Keys keys,
         Workers workers) {
@@ -35,6 +36,9 @@ public record Workload(
         checkRange("duplicateFraction", duplicateFraction, 0, 1);
         checkRange("delayedFraction", delayedFraction, 0, 1);
         checkRange("watermarkSamplesPerSecond", watermarkSamplesPerSecond, 1, 10_000);
+        checkArgument(
+                !hasOperator || workers.unreliableCount() > 0,
+                "hasOperator needs workers.unreliableCount above 0, because those workers supply its tasks");
         checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
     }
 
@@ -148,6 +152,7 @@ public record Workload(
                 delayedFraction,
                 watermarkSamplesPerSecond,
                 requiresStoreTimeouts,
+                hasOperator,
                 newQueues,
                 newKeys,
                 newWorkers);

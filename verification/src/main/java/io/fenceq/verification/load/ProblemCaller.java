@@ -1,0 +1,45 @@
+package io.fenceq.verification.load;
+
+import io.fenceq.client.FenceqClient;
+import io.fenceq.client.FenceqException;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Calls the API with the SDK's retries, and returns a failure as a response with a problem. Thread-safe. */
+final class ProblemCaller {
+    private final FenceqClient client;
+    private boolean isStopped;
+
+    ProblemCaller(FenceqClient client) {
+        this.client = client;
+    }
+
+    /** After {@link #stopCalls}, the result never completes. */
+    synchronized CompletableFuture<Response> sendRequest(Request request) {
+        if (isStopped) {
+            return new CompletableFuture<>();
+        }
+        return client.callAsync(request).exceptionally(error -> {
+            Throwable cause = RunContext.unwrapError(error);
+            ErrorCode code = cause instanceof FenceqException failure ? failure.getCode() : ErrorCode.OUTCOME_UNKNOWN;
+            return Problems.createResponse(code, String.valueOf(cause.getMessage()));
+        });
+    }
+
+    Response callAndWait(Request request) throws InterruptedException {
+        try {
+            return sendRequest(request).get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("sendRequest turns every failure into a response", e);
+        }
+    }
+
+    /** Call this before the client is closed. */
+    synchronized void stopCalls() {
+        isStopped = true;
+    }
+}

@@ -15,7 +15,14 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "fenceq",
         description = "A distributed task queue with per-key order.",
-        subcommands = {ClusterCommand.class, BrokerCommand.class, StoreCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            BrokerCommand.class,
+            StoreCommand.class,
+            BenchCommand.class,
+            ChaosCommand.class
+        })
 public final class FenceqCommand {
     /** Starts the one line that explains why a command failed. */
     static final String ERROR_PREFIX = "fenceq: ";

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +50,17 @@ public final class LocalCluster implements AutoCloseable {
      * running.
      */
     public static LocalCluster start(ClusterOptions options) throws IOException, InterruptedException {
+        return start(options, UnaryOperator.identity());
+    }
+
+    /** {@code configureNode} may change each node's command before its first start. */
+    static LocalCluster start(ClusterOptions options, UnaryOperator<ClusterNode> configureNode)
+            throws IOException, InterruptedException {
         Path dataDirectory = options.dataDirectory();
         Optional<ClusterFile> existing = ClusterFile.readFrom(dataDirectory);
         if (existing.isPresent()) checkExistingCluster(existing.get(), options);
-        List<ClusterNode> nodes = ClusterLayout.planNodes(options);
+        List<ClusterNode> nodes =
+                ClusterLayout.planNodes(options).stream().map(configureNode).toList();
         try {
             Files.createDirectories(dataDirectory);
         } catch (IOException e) {
@@ -69,9 +77,7 @@ public final class LocalCluster implements AutoCloseable {
             cluster.waitUntilSettled(START_TIMEOUT, /* isExitFatal= */ true);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
-            for (LaunchedNode node : cluster.getLaunchedNodes()) {
-                node.process().destroyForcibly().onExit().join();
-            }
+            cluster.killAllNodes();
             cluster.close();
             throw e;
         }
@@ -104,6 +110,24 @@ public final class LocalCluster implements AutoCloseable {
         return getBrokers().stream()
                 .map(broker -> requireNonNull(broker.httpAddress()))
                 .toList();
+    }
+
+    ClusterNode findNode(String name) {
+        return getNode(name).node();
+    }
+
+    /** Changes the command with which the node is next started. */
+    synchronized void reconfigureNode(String name, UnaryOperator<ClusterNode> configureNode) {
+        LaunchedNode launched = getNode(name);
+        nodesByName.put(
+                name, new LaunchedNode(configureNode.apply(launched.node()), launched.process(), launched.logOffset()));
+    }
+
+    /** Sends SIGKILL to all nodes, waits for their exits, and lets no node start again. */
+    synchronized void killAllNodes() {
+        isClosed = true;
+        getLaunchedNodes().forEach(node -> node.process().destroyForcibly());
+        getLaunchedNodes().forEach(node -> node.process().onExit().join());
     }
 
     public boolean isRunning(String name) {
@@ -293,9 +317,7 @@ public final class LocalCluster implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            for (LaunchedNode node : getLaunchedNodes()) {
-                node.process().destroyForcibly().onExit().join();
-            }
+            killAllNodes();
         }
     }
 

@@ -1,0 +1,201 @@
+package io.fenceq.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceq.verification.load.LoadRun;
+import io.fenceq.verification.load.RateSearch;
+import io.fenceq.verification.load.RunOptions;
+import io.fenceq.verification.report.DiskProbe;
+import io.fenceq.verification.report.Latency;
+import io.fenceq.verification.report.Percentiles;
+import io.fenceq.verification.report.ReportFile;
+import io.fenceq.verification.report.RunResult;
+import io.fenceq.verification.workload.Workload;
+import io.fenceq.verification.workload.WorkloadReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Its required options are checked in {@link #call}, because picocli would also require them of the subcommand. */
+@Command(
+        name = "bench",
+        description = "Run an open-loop load against a cluster, and check its history against the guarantees.",
+        sortOptions = false,
+        subcommands = BenchCommand.MergeCommand.class)
+final class BenchCommand implements Callable<Integer> {
+    private static final double SEARCH_P99_LIMIT_MILLIS = 100;
+
+    private record SearchStep(double offeredPerSecond, double completedPerSecond, double p99Millis, boolean passed) {}
+
+    @Option(
+            names = "--address",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The brokers' httpAddress values.")
+    List<String> addresses = new ArrayList<>();
+
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "The directory of a local cluster. Supplies the defaults of --address and --server-pids, and"
+                    + " the disk on which fdatasync is measured.")
+    @Nullable
+    Path dataDirectory;
+
+    @Option(names = "--workload", paramLabel = "FILE", description = "Required. See workloads/.")
+    @Nullable
+    Path workloadFile;
+
+    @Mixin
+    WorkloadOptions workloadOptions = new WorkloadOptions();
+
+    @Mixin
+    ReportOptions report = new ReportOptions();
+
+    @Option(
+            names = "--search",
+            description = "Repeat the run at rising rates, to find the highest with a dispatch p99 under 100 ms.")
+    boolean isSearch;
+
+    @Option(
+            names = "--server-pids",
+            split = ",",
+            paramLabel = "PID",
+            description = "The brokers and store nodes on this machine, whose CPU time per task is reported.")
+    List<Long> serverPids = new ArrayList<>();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Determines arrivals, keys and queues (default: 1).")
+    long seed = 1;
+
+    @Option(
+            names = "--generator-count",
+            paramLabel = "N",
+            description = "The number of bench processes that share the workload (default: 1).")
+    int generatorCount = 1;
+
+    @Option(names = "--generator-index", paramLabel = "N", description = "This process among them, from 0.")
+    int generatorIndex;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "UNIX_SECONDS",
+            description = "Start the load no earlier than this, so that all generators measure the same interval.")
+    long startEpochSeconds;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        checkArgument(workloadFile != null, "bench requires --workload");
+        checkArgument(
+                generatorIndex >= 0 && generatorIndex < generatorCount,
+                "--generator-index must be at least 0 and below --generator-count (%s), but is %s",
+                generatorCount,
+                generatorIndex);
+        checkArgument(!isSearch || generatorCount == 1, "--search cannot be combined with --generator-count");
+        Workload workload = workloadOptions
+                .applyRate(WorkloadReader.readFile(workloadFile, workloadOptions.getOverrides()))
+                .divideAmong(generatorCount);
+        report.checkWritable();
+        RunOptions options = createRunOptions();
+        Percentiles fdatasyncMillis = DiskProbe.measureSyncLatency(
+                Objects.requireNonNullElse(dataDirectory, Path.of(System.getProperty("java.io.tmpdir"))));
+        if (isSearch) {
+            return searchHighestRate(workload, options, fdatasyncMillis);
+        }
+        RunResult result = runWorkload(workload, options).withFdatasyncMillis(fdatasyncMillis);
+        return report.publishResult(result, result.getFailures(), Map.of());
+    }
+
+    private RunOptions createRunOptions() throws IOException {
+        List<String> brokerAddresses = new ArrayList<>();
+        List<Long> pids = new ArrayList<>();
+        if (dataDirectory != null) {
+            Path path = ClusterFile.getPath(dataDirectory);
+            ClusterFile cluster = ClusterFile.readFrom(dataDirectory)
+                    .orElseThrow(() -> new IOException("no cluster: " + path + " is missing"));
+            for (ClusterNode node : cluster.nodes()) {
+                if (node.httpAddress() != null) {
+                    brokerAddresses.add(node.httpAddress());
+                }
+                PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, node.name()))
+                        .ifPresent(process -> pids.add(process.pid()));
+            }
+        }
+        checkArgument(!addresses.isEmpty() || dataDirectory != null, "bench requires --address or --data-dir");
+        return new RunOptions(
+                addresses.isEmpty() ? brokerAddresses : addresses,
+                seed,
+                generatorIndex,
+                startEpochSeconds * 1000,
+                serverPids.isEmpty() ? pids : serverPids,
+                report::printLine);
+    }
+
+    private static RunResult runWorkload(Workload workload, RunOptions options)
+            throws IOException, InterruptedException {
+        try (LoadRun run = LoadRun.start(workload, options)) {
+            return run.finishRun();
+        }
+    }
+
+    /** Reports the run at the highest rate that passed, or else the run that ended the search. */
+    private int searchHighestRate(Workload workload, RunOptions options, Percentiles fdatasyncMillis)
+            throws IOException, InterruptedException {
+        var search = new RateSearch(workload.ratePerSecond());
+        List<SearchStep> steps = new ArrayList<>();
+        RunResult reported = null;
+        do {
+            double rate = search.getNextRate();
+            RunResult result = runWorkload(workload.withRate(rate), options).withFdatasyncMillis(fdatasyncMillis);
+            double p99Millis = result.getPercentiles(Latency.DISPATCH).p99();
+            boolean hasPassed = result.hasKeptUp() && p99Millis < SEARCH_P99_LIMIT_MILLIS;
+            var step = new SearchStep(rate, result.getCompletedPerSecond(), p99Millis, hasPassed);
+            steps.add(step);
+            report.printLine(step.toString());
+            search.recordOutcome(hasPassed);
+            // A backlog would disturb the next run.
+            boolean mustStop = !result.getFailures().isEmpty();
+            if (reported == null || hasPassed || result.getViolationCount() > 0) {
+                reported = result;
+            }
+            if (mustStop) {
+                report.printLine("The search ends: " + result.getFailures());
+                break;
+            }
+        } while (search.hasNextRate());
+
+        List<String> failures = new ArrayList<>(reported.getFailures());
+        if (search.getHighestPassedRate() == 0) {
+            failures.add("no rate passed");
+        }
+        report.printLine("Highest rate passed: " + (long) search.getHighestPassedRate() + " tasks/s");
+        return report.publishResult(
+                reported, failures, Map.of("highestPassedRate", search.getHighestPassedRate(), "search", steps));
+    }
+
+    @Command(name = "merge", description = "Combine the reports of generators that ran at the same time.")
+    static final class MergeCommand implements Callable<Integer> {
+        @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The report of each generator.")
+        List<Path> files = List.of();
+
+        @Mixin
+        ReportOptions report = new ReportOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            RunResult result = ReportFile.readReport(files.get(0));
+            for (Path file : files.subList(1, files.size())) {
+                result = result.mergeWith(ReportFile.readReport(file));
+            }
+            return report.publishResult(result, result.getFailures(), Map.of());
+        }
+    }
+}

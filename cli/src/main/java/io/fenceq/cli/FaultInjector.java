@@ -1,0 +1,181 @@
+package io.fenceq.cli;
+
+import io.fenceq.verification.chaos.FaultSchedule.Fault;
+import io.fenceq.verification.chaos.FaultyNetwork.Route;
+import io.fenceq.verification.load.LoadRun;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Injects one fault, undoes it after its duration, and waits until the affected nodes are back. */
+final class FaultInjector {
+    /** A chaos run starts at the first rate; each rolling restart of the store moves to the next. */
+    static final List<Double> STORE_TIMEOUT_RATES = List.of(0.005, 0.2, 0.02, 0.1);
+
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    private static final long MAX_SYNC_DELAY_MILLIS = 1000;
+    private static final double REPLACED_WORKER_FRACTION = 0.3;
+
+    private enum Direction {
+        OUTBOUND,
+        INBOUND,
+        BOTH
+    }
+
+    private final ChaosCluster chaosCluster;
+    private final TemporaryCluster temporary;
+    private final LocalCluster cluster;
+    private final LoadRun run;
+    private final List<String> brokers;
+    private final List<String> stores;
+    private int storeRestartCount;
+
+    FaultInjector(ChaosCluster chaosCluster, LoadRun run) {
+        this.chaosCluster = chaosCluster;
+        this.temporary = chaosCluster.getTemporaryCluster();
+        this.cluster = temporary.getCluster();
+        this.run = run;
+        brokers = cluster.getBrokers().stream().map(ClusterNode::name).toList();
+        stores = cluster.getStores().stream().map(ClusterNode::name).toList();
+    }
+
+    void injectFault(Fault fault) throws IOException, InterruptedException {
+        var random = new SplittableRandom(fault.seed());
+        String broker = brokers.get(random.nextInt(brokers.size()));
+        String store = stores.get(random.nextInt(stores.size()));
+        Direction oneWay = random.nextBoolean() ? Direction.OUTBOUND : Direction.INBOUND;
+        long millis = fault.durationMillis();
+        List<String> allNodes = Stream.concat(brokers.stream(), stores.stream()).toList();
+        switch (fault.type()) {
+            case KILL_BROKER -> killNodes(List.of(broker), millis);
+            case PAUSE_BROKER -> pauseNode(broker, millis);
+            case ISOLATE_BROKER -> cutNode(broker, allNodes, Direction.BOTH, millis);
+            case CUT_BROKER_FROM_STORE_ONE_WAY -> cutNode(broker, stores, oneWay, millis);
+            case CUT_BROKER_FROM_PEERS_ONE_WAY -> cutNode(broker, brokers, oneWay, millis);
+            case CUT_BROKER_FROM_CLIENTS_ONE_WAY -> cutNode(broker, List.of(ChaosCluster.CLIENTS), oneWay, millis);
+            case RESTART_BROKERS_GRACEFULLY -> restartBrokers();
+            case KILL_WORKERS -> run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ false, random);
+            case RESTART_WORKERS_GRACEFULLY ->
+                run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ true, random);
+            case KILL_STORE_LEADER -> killNodes(List.of(temporary.findStoreLeaderName()), millis);
+            case PAUSE_STORE_LEADER -> pauseNode(temporary.findStoreLeaderName(), millis);
+            case ISOLATE_STORE_LEADER -> cutNode(temporary.findStoreLeaderName(), stores, Direction.BOTH, millis);
+            case CUT_STORE_ONE_WAY -> cutNode(store, allNodes, oneWay, millis);
+            case SLOW_DISKS -> slowDisks(excludeNode(stores, store), random, millis);
+            case FULL_DISK -> fillDisk(store, millis);
+            case ERASE_DISK -> eraseDisk(store);
+            case LOSE_QUORUM -> killNodes(excludeNode(stores, store), millis);
+            case RESTART_STORES_GRACEFULLY -> restartStores();
+            case KILL_ALL_NODES -> killNodes(allNodes, millis);
+        }
+    }
+
+    private static List<String> excludeNode(List<String> names, String excludedName) {
+        return names.stream().filter(name -> !name.equals(excludedName)).toList();
+    }
+
+    private void killNodes(List<String> names, long millis) throws IOException, InterruptedException {
+        run.recordEvent("kill " + String.join(", ", names) + " for " + millis + " ms");
+        for (String name : names) {
+            cluster.killNode(name);
+        }
+        Thread.sleep(millis);
+        restartNodes(names);
+    }
+
+    private void restartNodes(List<String> names) throws IOException, InterruptedException {
+        for (String name : names) {
+            cluster.restartNode(name);
+        }
+        for (String name : names) {
+            if (stores.contains(name)) {
+                chaosCluster.waitUntilCaughtUp(name, RECOVERY_TIMEOUT);
+            }
+        }
+        if (names.stream().anyMatch(brokers::contains)) {
+            cluster.waitUntilSettled(RECOVERY_TIMEOUT);
+        }
+        run.recordEvent("back: " + String.join(", ", names));
+    }
+
+    private void pauseNode(String name, long millis) throws IOException, InterruptedException {
+        run.recordEvent("pause " + name + " for " + millis + " ms");
+        cluster.pauseNode(name);
+        Thread.sleep(millis);
+        cluster.resumeNode(name);
+    }
+
+    private void cutNode(String name, List<String> names, Direction direction, long millis)
+            throws InterruptedException {
+        List<String> others = excludeNode(names, name);
+        List<Route> routes = new ArrayList<>();
+        for (String other : others) {
+            if (direction != Direction.INBOUND) {
+                routes.add(new Route(name, other));
+            }
+            if (direction != Direction.OUTBOUND) {
+                routes.add(new Route(other, name));
+            }
+        }
+        String arrow = switch (direction) {
+            case OUTBOUND -> " -> ";
+            case INBOUND -> " <- ";
+            case BOTH -> " <-> ";
+        };
+        run.recordEvent("cut " + name + arrow + String.join(", ", others) + " for " + millis + " ms");
+        chaosCluster.getNetwork().cutRoutes(routes);
+        Thread.sleep(millis);
+        chaosCluster.getNetwork().healRoutes(routes);
+    }
+
+    /** Slows a majority, so that commits cannot avoid the slow disks. */
+    private void slowDisks(List<String> names, SplittableRandom random, long millis)
+            throws IOException, InterruptedException {
+        for (String name : names) {
+            long delayMillis = (long) Math.pow((double) MAX_SYNC_DELAY_MILLIS, random.nextDouble(0.3, 1));
+            run.recordEvent("delay each fsync of " + name + " by " + delayMillis + " ms for " + millis + " ms");
+            chaosCluster.setSyncDelay(name, delayMillis);
+        }
+        Thread.sleep(millis);
+        for (String name : names) {
+            chaosCluster.setSyncDelay(name, 0);
+        }
+    }
+
+    private void fillDisk(String name, long millis) throws IOException, InterruptedException {
+        run.recordEvent("fail the file writes of " + name + " for " + millis + " ms");
+        chaosCluster.fillDisk(name);
+        Thread.sleep(millis);
+        run.recordEvent(name + (cluster.isRunning(name) ? " is still running" : " has stopped itself"));
+        cluster.killNode(name);
+        restartNodes(List.of(name));
+    }
+
+    private void eraseDisk(String name) throws IOException, InterruptedException {
+        run.recordEvent("kill " + name + " and erase its disk");
+        cluster.killNode(name);
+        chaosCluster.eraseDisk(name);
+        restartNodes(List.of(name));
+    }
+
+    private void restartBrokers() throws IOException, InterruptedException {
+        for (String name : brokers) {
+            run.recordEvent("restart " + name + " gracefully");
+            cluster.stopNode(name);
+            restartNodes(List.of(name));
+        }
+    }
+
+    private void restartStores() throws IOException, InterruptedException {
+        double rate = STORE_TIMEOUT_RATES.get(++storeRestartCount % STORE_TIMEOUT_RATES.size());
+        for (String name : stores) {
+            run.recordEvent("restart " + name + " gracefully, with store timeout rate " + rate);
+            cluster.stopNode(name);
+            cluster.reconfigureNode(name, node -> node.withOption("--store-timeout-rate", Double.toString(rate)));
+            restartNodes(List.of(name));
+        }
+    }
+}

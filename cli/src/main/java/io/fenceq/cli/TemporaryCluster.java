@@ -1,0 +1,94 @@
+package io.fenceq.cli;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fenceq.store.raft.client.StoreAdmin;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster in a new temporary directory. Closing it, or the exit of this JVM, kills it and deletes the data. */
+final class TemporaryCluster implements AutoCloseable {
+    private static final int NODE_COUNT_PER_ROLE = 3;
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
+
+    private final Path directory;
+    private final Thread shutdownHook = new Thread(this::destroyCluster, "temporary-cluster-cleanup");
+    private @Nullable LocalCluster cluster;
+    private boolean isDirectoryKept;
+
+    private TemporaryCluster(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Starts 3 brokers and 3 store nodes on free ports. See {@link LocalCluster#start} for {@code configureNode}. */
+    static TemporaryCluster start(
+            double storeTimeoutRate, long storeTimeoutMillis, UnaryOperator<ClusterNode> configureNode)
+            throws IOException, InterruptedException {
+        var temporary = new TemporaryCluster(Files.createTempDirectory("fenceq-"));
+        var options = new ClusterOptions(
+                temporary.directory, NODE_COUNT_PER_ROLE, NODE_COUNT_PER_ROLE, 0, storeTimeoutRate, storeTimeoutMillis);
+        // If the start fails, the directory stays, because the error message refers to its logs.
+        LocalCluster cluster = LocalCluster.start(options, configureNode);
+        synchronized (temporary) {
+            temporary.cluster = cluster;
+        }
+        cluster.detach();
+        Runtime.getRuntime().addShutdownHook(temporary.shutdownHook);
+        return temporary;
+    }
+
+    synchronized LocalCluster getCluster() {
+        return Objects.requireNonNull(cluster);
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    List<ClusterNode> getNodes() {
+        return Stream.concat(getCluster().getBrokers().stream(), getCluster().getStores().stream())
+                .toList();
+    }
+
+    /** Returns the store node that leads the first Raft group. */
+    String findStoreLeaderName() throws IOException, InterruptedException {
+        List<String> addresses = getCluster().getStores().stream()
+                .map(store -> Objects.requireNonNull(store.address()))
+                .toList();
+        return StoreAdmin.findLeaderName(addresses, 0, LEADER_TIMEOUT);
+    }
+
+    /** Keeps the logs and data for a post-mortem. */
+    synchronized void keepDirectory() {
+        isDirectoryKept = true;
+    }
+
+    @Override
+    public void close() {
+        destroyCluster();
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException e) {
+            // The JVM is already running its shutdown hooks.
+        }
+    }
+
+    private synchronized void destroyCluster() {
+        getCluster().killAllNodes();
+        try {
+            if (!isDirectoryKept && Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+# The history checker and the fault harness
+
+## Problem
+
+The guarantees must be checkable from outside, at the full rate, and for runs of any length. Jepsen's checkers record a
+history and analyse it afterwards. At 400,000 tasks/s and five events per task, one minute is 120 million events.
+
+## Choice: an online checker, with time used only for causality
+
+A client records a request before sending it and a response after receiving it, under the lock of the task's ordering
+key. A rule fires only if no delay of any message explains the history. For example, a successor's hand-out is legal once
+the predecessor's completion was *sent*; it then proves that this completion took effect, so a later attempt of the
+predecessor, or a `STALE_ATTEMPT` for that completion, is a violation.
+
+| Question | Options | Choice |
+|---|---|---|
+| Did an ack watermark pass an unfinished task? | An index of unfinished tasks by ID per partition, which all threads would lock; or a scan per sample | Neither. A task compares its ID with the latest sample just before each event that could finish it. That is equivalent, and costs one volatile read. |
+| Is a hand-out of a finished task a delayed message or a second lease? | Keep every finished task; keep none and allow it | A ring of 32 bytes per task for the last 4 million, in one `long[]`, which the garbage collector never traces. Older ones are counted as unverified. |
+| Did two leases overlap? | Trust the server's timestamps; flag any second attempt | A lease lasts until the deadline that the broker promised on the worker's own clock, and in any case for one lease duration after the enqueue call. The second bound keeps a server from passing by promising nothing. |
+| Several generators | One recorder for all; or disjoint keys | Disjoint queues, keys and workers, so no event crosses a machine. Only counts and histograms are merged. |
+
+In a loop without a network, on a busy 32-core VM (an indication only), one thread checked 2.2 million tasks/s, and four
+threads 2.8 million.
+
+The checker cannot see a read watermark that passes an ID whose enqueue was already in flight, unless the task is then
+lost or handed out below the ack watermark; a client does not learn when a commit happened. Nor does it check that no
+worker gets more tasks than its slots, or fairness between queues.
+
+## Faults without privileges
+
+| Fault | Rejected | Chosen |
+|---|---|---|
+| Partition | iptables and network namespaces need root | Each node listens on 127.0.0.1, and is reached through a proxy at the same port of 127.0.0.2, which learns the source from the handshake. A cut holds bytes back, so healing delivers stale messages. |
+| Full disk | A small file system needs root | `prlimit --fsize` on the running process. Its writes then fail with `EFBIG` rather than `ENOSPC`, and its free space does not look low. |
+| Slow disk | Saturating the disk also slows whatever else runs | A system property, unset by default, names a file with a delay for each fsync of the Raft log. RocksDB's writes are not slowed. |
+
+An operation that timed out can be applied at any later time, and the SDK repeats it. A late "resume" would look like a
+hand-out from a paused key, so the operator of the workload pauses each key and queue only once, and blocks each task only
+once.

@@ -37,3 +37,16 @@ worker gets more tasks than its slots, or fairness between queues.
 An operation that timed out can be applied at any later time, and the SDK repeats it. A late "resume" would look like a
 hand-out from a paused key, so the operator of the workload pauses each key and queue only once, and blocks each task only
 once.
+
+## The generator's own pauses
+
+The generator's lag counts as dispatch latency. Against a single broker with an in-memory stand-in for the core, on the
+`reference` workload for 8 s (a busy 32-core VM; one run each, indications only):
+
+| Generator's collector | Send lag p99 / max (ms) | Dispatch p99 (ms) | Generator CPU per task (us) |
+|---|---|---|---|
+| G1, 10 ms pause goal | 5.65 / 19.5 | 15.0 | 205 |
+| ZGC | 0.37 / 2.3 | 3.3 | 158 |
+
+`bin/fenceq bench` therefore runs on ZGC. At 200,000 tasks/s, ZGC's default heuristics let the heap grow to 9.7 GB around
+0.6 GB of live data, so a timer also starts a collection every 5 s.

@@ -110,6 +110,7 @@ final class ChaosCommand implements Callable<Integer> {
             try {
                 checkNodesAreRunning(chaosCluster.getTemporaryCluster().getNodes(), cluster);
                 cluster.waitUntilSettled(SETTLE_TIMEOUT);
+                chaosCluster.getTemporaryCluster().checkReplicasAgree();
             } catch (IOException e) {
                 harnessFailures.add("after the run: " + e.getMessage());
             }

@@ -3,6 +3,7 @@ package io.fenceq.cli;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.consensus.ChecksumReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A local cluster in a new temporary directory. Closing it, or the exit of this JVM, kills it and deletes the data. */
 final class TemporaryCluster implements AutoCloseable {
     private static final int NODE_COUNT_PER_ROLE = 3;
-    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(60);
 
     private final Path directory;
     private final Thread shutdownHook = new Thread(this::destroyCluster, "temporary-cluster-cleanup");
@@ -60,10 +61,22 @@ final class TemporaryCluster implements AutoCloseable {
 
     /** Returns the store node that leads the first Raft group. */
     String findStoreLeaderName() throws IOException, InterruptedException {
-        List<String> addresses = getCluster().getStores().stream()
+        return StoreAdmin.findLeaderName(getStoreAddresses(), 0, STORE_TIMEOUT);
+    }
+
+    /** Throws unless all replicas of the first Raft group have the same state at one log index. */
+    void checkReplicasAgree() throws IOException, InterruptedException {
+        ChecksumReport report = StoreAdmin.compareChecksums(getStoreAddresses(), 0, STORE_TIMEOUT);
+        if (report.hasMismatch() || report.checksumByNode().size() < NODE_COUNT_PER_ROLE) {
+            throw new IOException(
+                    "expected " + NODE_COUNT_PER_ROLE + " replicas with equal checksums, but got " + report);
+        }
+    }
+
+    private List<String> getStoreAddresses() {
+        return getCluster().getStores().stream()
                 .map(store -> Objects.requireNonNull(store.address()))
                 .toList();
-        return StoreAdmin.findLeaderName(addresses, 0, LEADER_TIMEOUT);
     }
 
     /** Keeps the logs and data for a post-mortem. */

@@ -4,5 +4,7 @@
     <encoder><pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %msg%n</pattern></encoder>
   </appender>
   <logger name="io.fenceq" level="${FENCEQ_LOG_LEVEL:-INFO}"/>
+  <!-- The load generator has thousands of clients, and reconnections and lost leases are expected in its runs. -->
+  <logger name="io.fenceq.client" level="ERROR"/>
   <root level="WARN"><appender-ref ref="STDERR"/></root>
 </configuration>

@@ -118,7 +118,10 @@ final class TaskListings {
             } else {
                 OrderingKey key = response.getGetOrderingKey();
                 List<TaskStatus> tasks = new ArrayList<>(key.getSuccessorsList());
-                if (key.hasCurrentTask() && repair.getPageToken().isEmpty()) tasks.add(0, key.getCurrentTask());
+                // The repairs of the previous page can have made a task of this page current.
+                if (key.getCurrentTask().getTaskId() > Paging.parseTaskId(repair.getPageToken())) {
+                    tasks.add(0, key.getCurrentTask());
+                }
                 onPage.accept(tasks, key.getNextPageToken());
             }
         });

@@ -1,0 +1,179 @@
+package io.fenceq.core;
+
+import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
+import static io.fenceq.protocol.v1.ErrorCode.STALE_ATTEMPT;
+import static io.fenceq.protocol.v1.ErrorCode.TASK_STATE_CONFLICT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.OrderingKey;
+import io.fenceq.protocol.v1.RepairResult;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @Test
+    void blocksOnlyTheKeyOfATaskThatReachedMaxAttemptsUntilItIsRetried() {
+        broker.createQueue("q", "max_attempts: 2 lease_millis: 100 retry_initial_millis: 1000");
+        broker.enqueueTasks("q", "a", "a-1", "a-2");
+        broker.failTask(broker.leaseTask("a-1"), "error: 'bank is down'");
+        broker.advanceMillis(499);
+        assertEquals(List.of(), broker.leaseTasks());
+        broker.advanceMillis(503);
+        LeasedTask last = broker.leaseTask("a-1");
+        broker.advanceMillis(200);
+        broker.restart();
+
+        broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + last.getReceipt() + "'}");
+        broker.enqueueTasks("q", "b", "b-1");
+        assertEquals(List.of("b-1"), broker.drainTasks());
+        assertEquals(OrderingKey.Status.BLOCKED, getKey("a").getStatus());
+        broker.call("repair_task {queue: 'q' task_key: 'a-1' action: RETRY reason: 'bank is back'}");
+        assertEquals(List.of("a-1", "a-2"), broker.drainTasks());
+        assertEquals(
+                "[LEASED 1 worker-1, FAILED 1 bank is down, LEASED 2 worker-1, EXPIRED 2 , BLOCKED 2 , "
+                        + "RETRIED 2 bank is back, LEASED 3 worker-1, COMPLETED 3 ]",
+                broker.getTask("q", "a-1").getHistoryList().stream()
+                        .map(RepairTest::describeEvent)
+                        .toList()
+                        .toString());
+    }
+
+    @Test
+    void doesNotCountAReleaseAsAFailure() {
+        broker.createQueue("q", "max_attempts: 1");
+        broker.enqueueTasks("q", "a", "a-1");
+        broker.call("release_task {receipt: '" + broker.leaseTask("a-1").getReceipt() + "'}");
+        assertEquals(2, broker.leaseTask("a-1").getAttempt());
+    }
+
+    @Test
+    void redrivesADeadLetterBehindItsKeysOtherTasks() {
+        broker.createQueue("q", "dead_letter: true");
+        broker.enqueueTasks("q", "a", "a-1", "a-2", "a-3");
+        LeasedTask failed = broker.leaseTask("a-1");
+        broker.failTask(failed, "permanent: true");
+        broker.completeTask(broker.leaseTask("a-2"));
+        broker.restart();
+
+        broker.assertFails(TASK_STATE_CONFLICT, "repair_task {queue: 'q' task_key: 'a-1' action: RETRY}");
+        TaskStatus redriven = broker.call("repair_task {queue: 'q' task_key: 'a-1' action: REDRIVE}")
+                .getRepairTask();
+        assertTrue(redriven.getTaskId() > broker.getTask("q", "a-3").getTaskId());
+        broker.restart();
+        assertEquals(List.of("a-3", "a-1"), broker.drainTasks());
+        assertEquals(2, broker.getTask("q", "a-1").getAttempt());
+    }
+
+    @Test
+    void cancelsATaskWithTheChosenFateOfItsSuccessors() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "a-1", "a-2", "a-3", "a-4", "a-5", "a-6", "a-7");
+        LeasedTask running = broker.leaseTask("a-1");
+
+        broker.assertFails(INVALID_ARGUMENT, "repair_task {queue: 'q' task_key: 'a-2' action: CANCEL}");
+        broker.assertFails(TASK_STATE_CONFLICT, cancel("a-1", "RELEASE_SUCCESSORS"));
+        broker.call(cancel("a-3", "RELEASE_SUCCESSORS"));
+        broker.call(cancel("a-5", "CANCEL_SUCCESSORS"));
+        broker.failTask(running, "permanent: true");
+        broker.restart();
+        broker.call(cancel("a-1", "RELEASE_SUCCESSORS"));
+
+        assertEquals(List.of("a-2", "a-4"), broker.drainTasks());
+        assertEquals(
+                5,
+                broker.call("get_queue {queue: 'q'}").getGetQueue().getCounts().getCancelled());
+    }
+
+    @Test
+    void cancelsADeepKeyPageByPage() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks(
+                "q", "a", IntStream.range(0, 1002).mapToObj(i -> "a-" + i).toArray(String[]::new));
+        broker.assertFails(TASK_STATE_CONFLICT, cancel("a-0", "CANCEL_SUCCESSORS"));
+        broker.call("update_ordering_key {queue: 'q' ordering_key: 'a' paused: true}");
+
+        assertEquals(
+                1002,
+                repairAll("action: CANCEL successors: RELEASE_SUCCESSORS state: WAITING ordering_key: 'a'")
+                        .size());
+        broker.call("update_ordering_key {queue: 'q' ordering_key: 'a' paused: false}");
+        assertEquals(OrderingKey.Status.IDLE, getKey("a").getStatus());
+    }
+
+    @Test
+    void retriesTheTasksThatMatchAFilterAfterADryRun() {
+        broker.call("create_queue {queue: 'q' ordering_group: 'g' partition_count: 5}");
+        for (int i = 0; i < 20; i++) broker.enqueueTasks("q", "key-" + i, "task-" + i);
+        for (LeasedTask task : broker.leaseTasks()) {
+            broker.failTask(
+                    task, "permanent: true error: '" + (task.getTaskKey().endsWith("7") ? "timeout'" : "fraud'"));
+        }
+        String filter = "action: RETRY state: BLOCKED error_contains: 'time' page_size: 3";
+
+        assertEquals(List.of("task-17", "task-7"), repairAll(filter + " dry_run: true"));
+        assertEquals(List.of(), broker.leaseTasks());
+        assertEquals(List.of("task-17", "task-7"), repairAll(filter));
+        assertEquals(
+                List.of("task-17", "task-7"),
+                broker.drainTasks().stream().sorted().toList());
+    }
+
+    @Test
+    void pausesOneKeyAcrossTakeover() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "a-1", "a-2", "a-3");
+        LeasedTask running = broker.leaseTask("a-1");
+        broker.call("update_ordering_key {queue: 'q' ordering_key: 'a' paused: true}");
+        broker.completeTask(running);
+        broker.restart();
+        broker.enqueueTasks("q", "b", "b-1");
+
+        assertEquals(List.of("b-1"), broker.drainTasks());
+        OrderingKey key = getKey("a");
+        assertEquals(OrderingKey.Status.KEY_PAUSED, key.getStatus());
+        assertEquals("a-2", key.getCurrentTask().getTaskKey());
+        assertEquals(
+                List.of("a-3"),
+                key.getSuccessorsList().stream().map(TaskStatus::getTaskKey).toList());
+        assertEquals(TaskState.WAITING, key.getCurrentTask().getState());
+        broker.call("update_ordering_key {queue: 'q' ordering_key: 'a' paused: false}");
+        assertEquals(List.of("a-2", "a-3"), broker.drainTasks());
+    }
+
+    private OrderingKey getKey(String orderingKey) {
+        return broker.call("get_ordering_key {queue: 'q' ordering_key: '" + orderingKey + "'}")
+                .getGetOrderingKey();
+    }
+
+    /** Returns the sorted task keys of all pages. */
+    private List<String> repairAll(String fields) {
+        List<String> taskKeys = new ArrayList<>();
+        String token = "";
+        do {
+            var page = broker.call("repair_tasks {queue: 'q' " + fields + " page_token: '" + token + "'}")
+                    .getRepairTasks();
+            for (RepairResult result : page.getResultsList()) {
+                if (!result.hasProblem()) taskKeys.add(result.getTask().getTaskKey());
+            }
+            token = page.getNextPageToken();
+        } while (!token.isEmpty());
+        return taskKeys.stream().sorted().toList();
+    }
+
+    private static String cancel(String taskKey, String successors) {
+        return "repair_task {queue: 'q' task_key: '" + taskKey + "' action: CANCEL successors: " + successors + "}";
+    }
+
+    private static String describeEvent(TaskEvent event) {
+        return event.getType() + " " + event.getAttempt() + " " + event.getActor() + event.getDetail();
+    }
+}

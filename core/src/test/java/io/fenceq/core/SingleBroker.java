@@ -1,0 +1,173 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.TextFormat;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.store.Member;
+import io.fenceq.store.Store;
+import io.fenceq.store.testing.InMemoryCluster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One broker on a virtual clock and an in-memory store, for tests of API behavior. It has no row cache and pages of two
+ * rows, so every request takes the paths that read the store. Requests are written in protobuf text format.
+ */
+final class SingleBroker implements Clock {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+    private static final BrokerOptions OPTIONS = new BrokerOptions(3, 512, 2, 0, 2, 16, 2, 4096, 64 << 20, 4096);
+
+    private final InMemoryCluster cluster = new InMemoryCluster(8);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private ArrayDeque<Runnable> storeCallbacks;
+    private Store store;
+    private BrokerCore core;
+    private long nowNanos;
+    private long wallOffsetMillis;
+
+    SingleBroker() {
+        start();
+    }
+
+    @Override
+    public long getNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return WALL_ORIGIN_MILLIS + wallOffsetMillis + nowNanos / MILLISECOND;
+    }
+
+    void stepWallClock(long millis) {
+        wallOffsetMillis += millis;
+    }
+
+    /** Replaces the broker as a crash would. */
+    void restart() {
+        store.close();
+        start();
+    }
+
+    void advanceMillis(long millis) {
+        long endNanos = nowNanos + millis * MILLISECOND;
+        runUntil(() -> nowNanos >= endNanos, endNanos);
+    }
+
+    List<Response> submit(String request) {
+        List<Response> responses = new ArrayList<>();
+        try {
+            core.submit(TextFormat.parse(request, Request.class), responses::add);
+        } catch (TextFormat.ParseException e) {
+            throw new IllegalArgumentException(e);
+        }
+        return responses;
+    }
+
+    Response await(List<Response> responses) {
+        runUntil(() -> !responses.isEmpty(), nowNanos + 70_000 * MILLISECOND);
+        assertEquals(1, responses.size());
+        return responses.get(0);
+    }
+
+    Response call(String request) {
+        Response response = await(submit(request));
+        assertFalse(response.hasProblem(), response.toString());
+        return response;
+    }
+
+    /** Returns the problem's detail. */
+    String assertFails(ErrorCode expectedCode, String request) {
+        Response response = await(submit(request));
+        assertEquals(expectedCode, response.getProblem().getCode(), response.toString());
+        return response.getProblem().getDetail();
+    }
+
+    void createQueue(String queue, String settings) {
+        call("create_queue {queue: '" + queue + "' ordering_group: 'payments' settings {" + settings + "}}");
+    }
+
+    void enqueueTasks(String queue, String orderingKey, String... taskKeys) {
+        for (String taskKey : taskKeys) {
+            call("enqueue_task {queue: '" + queue + "' ordering_key: '" + orderingKey + "' task_key: '" + taskKey
+                    + "' payload: 'payload of " + taskKey + "'}");
+        }
+    }
+
+    List<LeasedTask> leaseTasks() {
+        return call("lease_tasks {queues: '*' max_tasks: 1000 worker_id: 'worker-1'}")
+                .getLeaseTasks()
+                .getTasksList();
+    }
+
+    /** Leases the only task that is ready. */
+    LeasedTask leaseTask(String expectedTaskKey) {
+        List<LeasedTask> tasks = leaseTasks();
+        assertEquals(
+                List.of(expectedTaskKey),
+                tasks.stream().map(LeasedTask::getTaskKey).toList());
+        return tasks.get(0);
+    }
+
+    void completeTask(LeasedTask task) {
+        call("complete_task {receipt: '" + task.getReceipt() + "'}");
+    }
+
+    void failTask(LeasedTask task, String fields) {
+        call("fail_task {receipt: '" + task.getReceipt() + "' " + fields + "}");
+    }
+
+    /** Completes tasks until none is ready, and returns their task keys in the order of hand-out. */
+    List<String> drainTasks() {
+        List<String> taskKeys = new ArrayList<>();
+        for (List<LeasedTask> tasks = leaseTasks(); !tasks.isEmpty(); tasks = leaseTasks()) {
+            for (LeasedTask task : tasks) {
+                assertEquals(
+                        "payload of " + task.getTaskKey(), task.getPayload().toStringUtf8());
+                taskKeys.add(task.getTaskKey());
+                completeTask(task);
+            }
+        }
+        return taskKeys;
+    }
+
+    TaskStatus getTask(String queue, String taskKey) {
+        return call("get_task {queue: '" + queue + "' task_key: '" + taskKey + "'}")
+                .getGetTask();
+    }
+
+    private void start() {
+        storeCallbacks = new ArrayDeque<>();
+        store = cluster.connect(storeCallbacks::add);
+        var self = new Member("broker-0", random.nextLong(), "", "", false);
+        core = new BrokerCore(self, OPTIONS, this, random, store, (member, listener) -> {
+            throw new AssertionError("a single broker connected to " + member);
+        });
+        runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);
+    }
+
+    private void runUntil(BooleanSupplier condition, long deadlineNanos) {
+        while (true) {
+            long flushNanos = core.flush();
+            if (!storeCallbacks.isEmpty()) {
+                storeCallbacks.remove().run();
+            } else if (condition.getAsBoolean()) {
+                return;
+            } else {
+                assertTrue(nowNanos < deadlineNanos, "the condition did not hold in time");
+                nowNanos = Math.min(flushNanos, deadlineNanos);
+            }
+        }
+    }
+}

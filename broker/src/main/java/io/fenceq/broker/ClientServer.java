@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.GracefulShutdown;
 import com.linecorp.armeria.server.Server;
@@ -97,6 +98,7 @@ final class ClientServer {
                         .quietPeriodMillis(1) // With 0, Armeria does not wait for calls in progress.
                         .timeout(STOP_TIMEOUT)
                         .build())
+                .meterRegistry(NoopMeterRegistry.get())
                 .disableServerHeader()
                 .errorHandler(new HttpProblems());
     }

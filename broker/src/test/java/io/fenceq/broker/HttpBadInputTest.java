@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Scanner;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -187,7 +188,9 @@ class HttpBadInputTest {
             socket.connect(broker.getSocketAddress());
             socket.setSoTimeout((int) TestBroker.TIMEOUT.toMillis());
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));
-            String response = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+            String response = new Scanner(socket.getInputStream(), ISO_8859_1)
+                    .useDelimiter("}\n")
+                    .next();
             assertTrue(response.startsWith("HTTP/1.1 " + status), response);
             assertTrue(response.contains("\"code\":\"" + code + "\""), response);
         }

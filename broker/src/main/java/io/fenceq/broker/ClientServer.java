@@ -7,7 +7,6 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.common.util.EventLoopGroups;
-import com.linecorp.armeria.server.GracefulShutdown;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.grpc.GrpcService;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The port for clients: gRPC, HTTP/JSON and monitoring. */
@@ -61,13 +61,22 @@ final class ClientServer {
         return server.activeLocalPort();
     }
 
-    /** Refuses new calls, waits for those in progress, and closes the port and all connections. */
+    /**
+     * Refuses new calls, waits for those in progress, and closes the port and all connections. Armeria's graceful
+     * shutdown would also wait for the refused calls, which need not stop coming.
+     */
     void stopServing() {
         coreAccess.refuseNewCalls();
         streamApi.endStreams();
+        waitUntil(() -> !coreAccess.hasUnaryCalls() && streamApi.getStreamCount() == 0);
         // The future completes 2 s after the last connection has closed, when Armeria's acceptor thread ends.
         CompletableFuture<Void> stopped = server.stop();
-        while (!stopped.isDone() && (server.activePort() != null || server.numConnections() > 0)) {
+        waitUntil(() -> stopped.isDone() || (server.activePort() == null && server.numConnections() == 0));
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
             Uninterruptibles.sleepUninterruptibly(STOP_POLL_INTERVAL);
         }
     }
@@ -94,10 +103,6 @@ final class ClientServer {
                 .maxRequestLength(ClientLimits.MAX_MESSAGE_BYTES)
                 .idleTimeout(ClientLimits.IDLE_TIMEOUT)
                 .requestTimeout(ClientLimits.CALL_TIMEOUT)
-                .gracefulShutdown(GracefulShutdown.builder()
-                        .quietPeriodMillis(1) // With 0, Armeria does not wait for calls in progress.
-                        .timeout(STOP_TIMEOUT)
-                        .build())
                 .meterRegistry(NoopMeterRegistry.get())
                 .disableServerHeader()
                 .errorHandler(new HttpProblems());

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the event loops of client connections to the core thread. */
@@ -31,6 +32,7 @@ final class CoreAccess {
 
     private final CoreLoop coreLoop;
     private final Map<EventExecutor, HandOff> handOffsByEventLoop = new HashMap<>();
+    private final AtomicInteger unaryCallCount = new AtomicInteger();
     private volatile boolean isStopping;
 
     CoreAccess(CoreLoop coreLoop, EventLoopGroup clientLoops) {
@@ -63,8 +65,19 @@ final class CoreAccess {
         isStopping = true;
     }
 
+    /** Returns whether the response to an accepted unary call has not been written yet. */
+    boolean hasUnaryCalls() {
+        return unaryCallCount.get() > 0;
+    }
+
     /** Makes a unary call. Both this method and the future's callbacks run on the event loop of {@code context}. */
     CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
+        unaryCallCount.incrementAndGet(); // Before isStopping is read, so that a stopping broker misses no call.
+        if (isStopping) {
+            unaryCallCount.decrementAndGet();
+            return CompletableFuture.completedFuture(
+                    Response.newBuilder().setProblem(STOPPING).build());
+        }
         UnaryCall call = new UnaryCall(getHandOff(context));
         call.handOff.toCore().execute(() -> call.submitInCore(request));
 
@@ -74,6 +87,7 @@ final class CoreAccess {
         channel.closeFuture().addListener(onClose);
         var unused = context.log().whenComplete().thenRun(() -> {
             channel.closeFuture().removeListener(onClose);
+            unaryCallCount.decrementAndGet();
             call.cancelIfPending();
         });
         return call.response;

@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,21 @@ class BrokerLifecycleTest {
 
             assertEquals(SHARD_COUNT, second.readMetric("fenceq_owned_shards"));
             assertEquals(50, second.countTasks("q"));
+        }
+    }
+
+    @Test
+    void answersWaitingCallWhenStopped() throws Exception {
+        try (TestBroker broker = TestBroker.start()) {
+            broker.createQueue("q");
+            String body = "{'queues':['q'],'waitMillis':60000}";
+            FutureTask<JsonNode> waitingCall = new FutureTask<>(() -> broker.call("POST", "/v1/leases", body));
+            new Thread(waitingCall).start();
+            waitUntil(() -> broker.readMetric("fenceq_client_input_bytes") == body.length());
+            broker.call("GET", "/v1/queues/q", ""); // Lets the waiting call reach the core first.
+
+            broker.stopBroker();
+            assertEquals(TestBroker.parseJson("{'tasks':[]}"), waitingCall.get());
         }
     }
 

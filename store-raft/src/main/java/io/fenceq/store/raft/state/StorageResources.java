@@ -12,7 +12,7 @@ import org.rocksdb.WriteBufferManager;
 /**
  * The memory that the state machines of one process share. Close it after them.
  *
- * <p>Of the budget, 5/8 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. Mutation buffers take
+ * <p>Of the budget, 1/2 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. Mutation buffers take
  * 3/32, on the heap, and key filters up to 5/32, as direct memory. The rest is left for write batches, compactions and the
  * rebuilding of a key filter.
  */
@@ -42,7 +42,7 @@ public final class StorageResources implements AutoCloseable {
         // With a small heap, buffers take at most 3/16 of it, and filters 5/16 of the equal limit on direct memory.
         groupBudgetBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory()) * 2 / groupCount;
         cache = new LRUCache(
-                memoryBudgetBytes / 8 * 5,
+                memoryBudgetBytes / 2,
                 /* numShardBits= */ -1,
                 /* strictCapacityLimit= */ false,
                 /* highPriPoolRatio= */ 0.9);

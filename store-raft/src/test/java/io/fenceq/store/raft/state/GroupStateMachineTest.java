@@ -222,7 +222,7 @@ final class GroupStateMachineTest {
     }
 
     @Test
-    void failsInsteadOfReportingCorruptRowAsAbsent() throws IOException {
+    void neitherCopiesCorruptRowNorReportsItAsAbsent() throws IOException {
         try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
             putRows(replica, RETAINED, 0, 10_000, NEVER_EXPIRES);
             replica.flushState();
@@ -237,6 +237,7 @@ final class GroupStateMachineTest {
             }
             replica.restart();
 
+            assertThrows(IOException.class, () -> replica.getMachine().saveCheckpoint(directory.resolve("checkpoint")));
             assertThrows(IllegalStateException.class, () -> getValue(replica, RETAINED, 0));
             assertThrows(IllegalStateException.class, () -> replica.applyEntry(List.of()));
         }

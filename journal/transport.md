@@ -14,6 +14,11 @@ The `transport` module has length-prefixed frames and one handshake (wire versio
 The purpose lets one port serve Raft peers and store clients. All frames of one event loop iteration share one system
 call. Every channel's pipeline is built in `HandshakeHandler`, which is where TLS would go; there is none yet.
 
+The first run with real brokers, on an overloaded machine, removed a live broker after 1.2 s without a heartbeat. Netty
+4.2 runs queued tasks for up to 1 s before it flushes, polls its sockets or starts timers, and a broker's core thread
+receives client requests as tasks. The loops now return after 1 ms (checked every 64 tasks). A test covers the
+mechanism; that it caused this removal is an inference.
+
 ## Finding the leader
 
 | Option | Outcome |

@@ -2,9 +2,12 @@ package io.fenceq.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -13,21 +16,37 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Creates the event loops that connections run on: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
+    /**
+     * How long a loop runs queued tasks before it returns to its sockets and timers; Netty checks it every 64 tasks. With
+     * Netty's default of 1 s, a steady supply of tasks delays flushes, replies and heartbeats by that long.
+     */
+    private static final long TASK_QUANTUM_MILLIS = 1;
+
     private EventLoops() {}
 
     /** Returns an event loop with its own thread, whose name starts with {@code threadName}. */
     public static EventLoop createEventLoop(String threadName) {
-        return new MultiThreadIoEventLoopGroup(
-                        1,
-                        new DefaultThreadFactory(threadName),
-                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
-                .next();
+        IoHandlerFactory handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), handlerFactory) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new SingleThreadIoEventLoop(
+                        this,
+                        executor,
+                        factory,
+                        Integer.MAX_VALUE,
+                        RejectedExecutionHandlers.reject(),
+                        TASK_QUANTUM_MILLIS);
+            }
+        }.next();
     }
 
     /** Closes the connections of {@code eventLoop} and waits for its thread to end. Call it from another thread. */

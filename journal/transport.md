@@ -1,8 +1,9 @@
 # Transport and the store's request path
 
-Figures here come from one 32-vCPU virtual machine that other work kept busy (load average 12 to 25), with one run of 4
-to 8 s each. They are indications only. The load was synthetic: three clients against three store processes, and per
-task two commits with seven mutations in all (one 300 B payload) and two reads of absent keys.
+Figures here come from one 32-vCPU virtual machine that other work kept busy (load average 12 to 64), with one short run
+each. They are indications only. Unless stated, the load was synthetic: three clients against three store processes, and per
+task two commits with seven mutations in all (one 300 B payload) and two reads of absent keys. The CPU figures predate
+the pacing of log entries and the state machine's key filter.
 
 ## Framed Netty connections instead of gRPC
 
@@ -17,7 +18,9 @@ call. Every channel's pipeline is built in `HandshakeHandler`, which is where TL
 The first run with real brokers, on an overloaded machine, removed a live broker after 1.2 s without a heartbeat. Netty
 4.2 runs queued tasks for up to 1 s before it flushes, polls its sockets or starts timers, and a broker's core thread
 receives client requests as tasks. The loops now return after 1 ms (checked every 64 tasks). A test covers the
-mechanism; that it caused this removal is an inference.
+mechanism; that it caused this removal is an inference. The `reference` workload at 10,000 tasks/s had a dispatch p50 of
+327 ms before the change and 6.7 ms after it, with no broker removed. Both runs killed the store leader, but the other
+load on the machine and other commits differed, so this is not a controlled comparison.
 
 ## Finding the leader
 
@@ -37,7 +40,8 @@ Longest write at 3,000 write requests/s, when the leader's process was:
 |---|---|---|
 | 0.46 s | 1.31 s | 0.19 s |
 
-No request failed in these runs, and no membership view lacked a broker.
+No request failed in these runs, and no membership view lacked a broker. With real brokers at 10,000 tasks/s, a killed
+leader delayed dispatch by at most 0.49 s, and its successor served the membership about 50 ms after its election.
 
 The first version resent each refused request every 50 ms, so an overloaded leader could receive the same backlog 60
 times before the request timeout. The delay now doubles per request. The gain was not measured.

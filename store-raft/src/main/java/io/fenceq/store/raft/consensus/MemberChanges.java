@@ -63,6 +63,10 @@ final class MemberChanges {
         if (!lastChange.isDone()) {
             return "another change is running";
         }
+        if (newMembers.size() == 1 && oldMembers.size() > 1) {
+            // Restarted during that change, the library would take the remaining replica's whole log as committed.
+            return "a group cannot shrink to a single replica";
+        }
         List<String> healthyMembers = new ArrayList<>();
         for (String name : newMembers) {
             Peer peer = network.findPeer(name);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(180)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class MemberChangesTest {
     @TempDir
     Path directory;
@@ -68,6 +68,7 @@ final class MemberChangesTest {
             cluster.commitCommands(5, 100);
             TestReplica replica = cluster.getReplica("a");
             waitUntilRefused("not a majority", replica, Set.of(), Set.of("a", "b", "c"));
+            waitUntilRefused("single replica", replica, Set.of(), Set.of("b", "c"));
             waitUntilRefused("node d is not running", replica, Set.of("d"), Set.of("c"));
             waitUntilRefused("not a majority", replica, Set.of(), Set.of("b"));
 

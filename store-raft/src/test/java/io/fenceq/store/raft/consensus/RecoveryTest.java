@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that return with an empty, old or damaged disk. */
-@Timeout(180)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class RecoveryTest {
     /** How the disk of a stopped replica changes. The backup predates the confirmed writes. */
     enum DiskLoss {
@@ -67,14 +69,21 @@ final class RecoveryTest {
         }
     }
 
-    @Test
-    void doesNotElectAStaleReplicaWhileStillCatchingUp() throws Exception {
+    /** An emptied replica must not vote for the stale one, and a restored replica must not ask for its vote. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electsNoIncompleteLogWhileStillCatchingUp(boolean isRestoredFromCopy) throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.assertNothingLost();
             cluster.crashReplica("c");
+            Path backup = createBackup(cluster, "b");
             cluster.commitCommands(10, 100);
+            long lastTerm = cluster.getReplica(cluster.waitForLeader()).getLog().getTerm();
             cluster.crashReplica("b");
             Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            if (isRestoredFromCopy) {
+                TestFiles.copyDirectory(backup, cluster.getDataDirectory("b"));
+            }
             waitUntil("a steps down", () -> cluster.findLeader().isEmpty());
 
             // Replica a answers b's survey, but cannot save a vote, so it never leads and b never catches up.
@@ -92,6 +101,11 @@ final class RecoveryTest {
                         "a replica leads, or b serves",
                         () -> cluster.findLeader().isPresent()
                                 || returned.getLog().canServeReads());
+                // It may have voted in any term up to the last, so it must not vote or follow a leader there again.
+                VoteRecord vote =
+                        Disk.readRecord(cluster.getLogDirectory("b").resolveSibling("vote"), VoteRecord.parser());
+                assertTrue(vote.getTerm() >= lastTerm);
+                assertEquals("b", vote.getVotedFor());
             } finally {
                 diskRecovery.complete(null);
             }

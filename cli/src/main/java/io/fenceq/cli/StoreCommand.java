@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
         description = "Run one store node in the foreground. SIGTERM stops it gracefully.",
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {StoreCommand.InitCommand.class, StoreCommand.ReplicasCommand.class})
+        subcommands = {StoreCommand.InitCommand.class, StoreCommand.ReplicasCommand.class, StoreVerifyCommand.class})
 final class StoreCommand implements Callable<Integer> {
     @Option(names = "--name", paramLabel = "NAME", description = "Required. This node's name in --nodes.")
     @Nullable

@@ -50,6 +50,10 @@ class ClusterCommandTest {
         assertEquals(
                 new Outcome(0, "store-0\n"),
                 runCommand("store", "replicas", "--address=" + findNode("store").address()));
+        Outcome verification =
+                runCommand("store", "verify", "--address=" + findNode("store").address());
+        assertEquals(0, verification.exitStatus(), verification.output());
+        assertTrue(verification.output().contains("[store-0] agree at index"), verification.output());
         assertOneLineFailure("a cluster is running", runClusterUp());
         assertOneLineFailure("already running", runProcess(findNode("broker").command()));
         assertStopsNodes(2);

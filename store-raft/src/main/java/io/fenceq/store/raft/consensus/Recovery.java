@@ -67,7 +67,9 @@ final class Recovery implements Closeable {
             GroupStorage opened = new GroupStorage(context, appliedIndex);
             storage = opened;
             if (isCopy) {
-                LOG.warn("Group {}: the data directory is a copy, so it may be out of date", context.group());
+                LOG.warn(
+                        "Group {}: the data directory is a copy or lacks its marker, so it may be out of date",
+                        context.group());
                 opened.setIntact(false);
             }
             unchallengedProgress = opened.isIntact() ? opened.getDurableProgress() : null;

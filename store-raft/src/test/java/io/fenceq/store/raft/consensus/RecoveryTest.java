@@ -27,6 +27,7 @@ final class RecoveryTest {
     enum DiskLoss {
         EMPTIED,
         RESTORED_FROM_COPY,
+        ROLLED_BACK_WITH_MARKER_DELETED,
         LOG_BIT_FLIPPED,
         VOTE_BIT_FLIPPED
     }
@@ -47,6 +48,12 @@ final class RecoveryTest {
             switch (loss) {
                 case EMPTIED -> Disk.deleteDirectory(data);
                 case RESTORED_FROM_COPY -> TestFiles.copyDirectory(backup, data);
+                case ROLLED_BACK_WITH_MARKER_DELETED -> {
+                    TestFiles.rollBackInPlace(backup, data);
+                    try (var markers = Files.newDirectoryStream(cluster.getConsensusDirectory("b"), "marker-*")) {
+                        Files.delete(markers.iterator().next());
+                    }
+                }
                 case LOG_BIT_FLIPPED ->
                     TestFiles.flipBit(
                             TestFiles.listSegments(cluster.getLogDirectory("b")).get(0), LogSegment.HEADER_BYTES);

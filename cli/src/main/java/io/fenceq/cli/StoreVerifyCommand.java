@@ -1,0 +1,45 @@
+package io.fenceq.cli;
+
+import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.rpc.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "verify",
+        description = "Compare checksums of the replicas' whole state at one log index, while the store serves.",
+        showDefaultValues = true)
+final class StoreVerifyCommand implements Callable<Integer> {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+
+    @Option(names = "--address", required = true, split = ",", paramLabel = "HOST:PORT", description = "All replicas.")
+    List<String> addresses = List.of();
+
+    @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for each group.")
+    int timeoutSeconds = 600;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeStatus status = StoreAdmin.getStatus(addresses.get(0), STATUS_TIMEOUT);
+        List<String> replicaNames = status.replicaNames();
+        for (int group = 0; group < status.groups().size(); group++) {
+            ChecksumReport report = StoreAdmin.compareChecksums(addresses, group, Duration.ofSeconds(timeoutSeconds));
+            if (report.hasMismatch()) {
+                throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
+                        + new TreeMap<>(report.checksumByNode()));
+            }
+            if (!report.checksumByNode().keySet().containsAll(replicaNames)) {
+                throw new IOException("only " + report.checksumByNode().keySet() + " of " + replicaNames
+                        + " returned a checksum for group " + group);
+            }
+            System.out.println("Group " + group + ": " + replicaNames + " agree at index " + report.index());
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,70 @@
+# Replicas that lose acknowledged data
+
+## Problem
+
+Raft assumes that a replica keeps its votes and entries. In a trial with the unmodified library, a replica that was emptied and returned
+under its old ID helped a stale follower win, and 1,000 of 2,001 confirmed writes were lost. Yet an operator should only have to run
+the same command again, and after an ordinary crash any majority must make progress.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Rejoin under a new ID, through a configuration change | Needs a leader, so it cannot recover when every directory was copied |
+| Abstain until a leader has sent everything | The same; and a deposed leader could collect the forgetful replica's acknowledgments |
+| Treat every restart as suspect | After a power failure all replicas would be needed, not a majority |
+| Format directories offline, as the sign of a new cluster | Formatting one again gives an intact replica with an empty log |
+
+## Choice: a survey and a vote floor
+
+A suspect replica stays silent until it has answers from enough intact replicas to intersect every majority, or from all replicas. From
+them it takes the highest term, in which it will not vote, and the highest last entry, its **floor**. It then accepts entries, but
+does not campaign and votes only for logs that reach the floor. When its own log reaches the floor it is intact.
+
+That one rule covers three cases. An emptied replica catches up from the leader. If all are suspect, the one with the longest log is at its floor
+already and wins. A new cluster is three empty replicas with a floor of zero, so initialization only has to create a cluster ID. Only the
+first node by name does so, and only while every peer answers that it has none.
+
+Details that came from reasoning, not from a failed test:
+
+- A follower can acknowledge an entry before the leader has stored it, so a leader reports the last entry it has sent.
+- The answers are not simultaneous, so the survey runs twice.
+- A replica with a corrupt log does not count as present. Its log is deleted only after enough intact replicas have answered.
+
+## Detecting an old disk
+
+- **Marker file.** Each start creates one and records its inode and change time. A copy has other values.
+- **Witnesses.** Every message carries the sender's durable progress, and each replica remembers the highest per peer process. The obvious
+  value, the last acknowledged index, gives false alarms, because a new leader legitimately truncates a log. The value used is the current term,
+  with the last index only if that entry is of the current term; Raft never lowers it. What a leader has sent is no witness either: it can
+  exceed the leader's own log after an ordinary crash. A starting replica waits up to 2 s for peers that neither answer nor refuse. A witness
+  that answers later stops it, and it recovers at its next start.
+
+## Torn tail or flipped bit
+
+A last record that fails its checksum is harmless if its fsync never finished, and a lost acknowledgment otherwise. Calling every such tail suspect
+would block a majority after a power failure. So each record names the offset that was synced when it was written, and a small marker record
+is written, unsynced, after each fsync. An invalid record is corruption if a later record proves its fsync. What remains undetected
+locally is a bit flip in the very last batch together with a power failure that loses the marker.
+
+Each start and each suffix truncation begins a new segment with a new random salt, so old records in a torn batch or a recycled file can never
+reappear.
+
+## Do the tests notice?
+
+Each defect was planted alone:
+
+| Defect | Caught by |
+|---|---|
+| No marker check | `waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites`, `recoversWhenEveryDiskIsACopyOnceAllArePresent` |
+| No witness check | `detectsARollbackInPlaceThroughAPeerThatSawItsAcknowledgments` |
+| Votes ignore the floor | `electsNoIncompleteLogWhileStillCatchingUp` |
+| One intact answer is enough | `waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites` |
+| No fsync of log entries | `confirmsNothingThatAMajorityFailedToSyncAndStopsWithTheCause` |
+| A suspect replica campaigns | Nothing at first: the emptied replica's log was too short to win. The test now also restores a copy that is ahead of the stale replica |
+| The survey's term is not saved | Nothing at first. The same test now checks the vote file |
+
+`RandomFaultsTest` with seeds 2 to 7 and `-DfaultCount=100` (crashes of one and all, pauses, emptied and restored directories, under load) lost nothing.
+
+One bug was found by reading the code: a leader that could not take a checkpoint answered with an error for ever, so the follower never caught
+up. It now stops, and another replica sends its copy.

@@ -67,6 +67,13 @@ Longest gap between commits at a client, three store processes with RocksDB, on 
 
 Three nodes, a closed-loop client and six busy loops, all pinned to 2 cores for 45 s, held no second election, with gaps of up to 385 ms.
 
+Slow disks broke two assumptions. Both were found by reasoning, and confirmed by tests that failed before the fix:
+
+- An election needs three vote-file writes in a row. With 400 ms per fsync, every candidate timed out first. The timeouts now grow by 1 s with each
+  election that has no winner.
+- Two followers can commit without the leader's fsync, so a leader with a hung disk kept leading, and would have refused all commands at its memory
+  limit. It now hands leadership over when its disk is 1 s behind a follower's.
+
 ## Snapshots
 
 The library expects a full snapshot at each log truncation, which would mean a RocksDB checkpoint that pins deleted files, every few seconds

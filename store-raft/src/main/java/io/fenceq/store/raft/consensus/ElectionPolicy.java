@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Makes failover fast without making elections frequent. It changes only when pre-votes are sent and granted, so it
+ * Makes failover fast without making elections frequent. It changes only the timing of elections, so it
  * cannot affect safety. Thread-safe.
  */
 final class ElectionPolicy {
@@ -16,13 +16,18 @@ final class ElectionPolicy {
     /** A leader whose connection has closed, as after a kill, is replaced after this time. */
     private static final int DISCONNECTED_LEADER_TIMEOUT_MILLIS = 2 * HEARTBEAT_INTERVAL_MILLIS;
 
+    private static final int BACKOFF_STEP_MILLIS = 1_000;
+    private static final int MAX_BACKOFF_STEPS = 10;
+
     private static final long TIE_BREAK_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     /** Tie-breaking pauses between windows, in case the favored candidate cannot win. */
     private static final long TIE_BREAK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
 
     private final String nodeName;
     private final Predicate<String> isConnected;
-    private volatile String expectedLeader = "";
+    private String expectedLeader = "";
+    private long lastElectionTerm;
+    private int unresolvedElectionCount;
     private String favoredCandidate = "";
     private long favoredSinceNanos = System.nanoTime() - TIE_BREAK_PERIOD_NANOS;
 
@@ -31,15 +36,32 @@ final class ElectionPolicy {
         this.isConnected = isConnected;
     }
 
-    /** Records the node that last acted as leader or asked for real votes, which can be this one. */
-    void setExpectedLeader(String name) {
+    /** Records that {@code name}, which can be this node, acts as leader. */
+    synchronized void recordLeader(String name) {
         expectedLeader = name;
+        unresolvedElectionCount = 0;
     }
 
-    int getTimeoutMillis() {
-        String leader = expectedLeader;
-        return leader.equals(nodeName) || isConnected.test(leader)
-                ? SILENT_LEADER_TIMEOUT_MILLIS
+    /** Records that {@code name}, which can be this node, asks for real votes. */
+    synchronized void recordCandidate(String name, long term) {
+        expectedLeader = name;
+        if (term > lastElectionTerm) {
+            lastElectionTerm = term;
+            unresolvedElectionCount++;
+        }
+    }
+
+    /**
+     * Returns the time to add to the timeouts after elections without a winner. An election needs three fsyncs in a row,
+     * so on slow disks a fixed timeout would end every one of them.
+     */
+    synchronized int getBackoffMillis() {
+        return Math.min(Math.max(0, unresolvedElectionCount - 1), MAX_BACKOFF_STEPS) * BACKOFF_STEP_MILLIS;
+    }
+
+    synchronized int getTimeoutMillis() {
+        return expectedLeader.equals(nodeName) || isConnected.test(expectedLeader)
+                ? SILENT_LEADER_TIMEOUT_MILLIS + getBackoffMillis()
                 : DISCONNECTED_LEADER_TIMEOUT_MILLIS;
     }
 

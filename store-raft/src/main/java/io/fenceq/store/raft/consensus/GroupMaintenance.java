@@ -4,9 +4,14 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import java.util.Comparator;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The periodic duties of a running replica: log truncation and leader placement. Runs on the event loop. */
 final class GroupMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupMaintenance.class);
+    private static final int MAX_DISK_LAG_TICKS = 1_000 / RaftGroup.TICK_MILLIS;
+
     /** A node gets its groups back only after it has kept up for this long, which also spaces out failed attempts. */
     private static final int STABLE_TICKS_BEFORE_TRANSFER = 3_000 / RaftGroup.TICK_MILLIS;
 
@@ -18,6 +23,8 @@ final class GroupMaintenance {
     private final Leadership leadership;
     private final CheckpointServer checkpoints;
     private Position progressAtLastTick = Positions.ZERO;
+    private Position followerProgressToReach = Positions.ZERO;
+    private int diskLagTicks;
     private int preferredLeaderStableTicks;
     private boolean isSnapshotRunning;
 
@@ -41,6 +48,7 @@ final class GroupMaintenance {
         List<String> members = storage.createStatus().getMembersList();
         truncateLog(members);
         spreadLeaders(members);
+        yieldIfDiskIsStalled();
         progressAtLastTick = storage.getDurableProgress();
         if (checkpoints.hasIdleCheckpoint()) {
             IoAction delete = checkpoints::deleteIdleCheckpoints;
@@ -80,6 +88,23 @@ final class GroupMaintenance {
         } else if (++preferredLeaderStableTicks == STABLE_TICKS_BEFORE_TRANSFER) {
             preferredLeaderStableTicks = 0;
             node.transferLeadershipTo(NodeNames.toPeerId(preferredLeader));
+        }
+    }
+
+    /**
+     * The followers alone can commit, so a leader with a stalled disk keeps leading until its unwritten entries reach
+     * their memory limit, and then refuses every command.
+     */
+    private void yieldIfDiskIsStalled() {
+        if (!leadership.isLeader() || !Positions.isBefore(storage.getDurableProgress(), followerProgressToReach)) {
+            diskLagTicks = 0;
+            followerProgressToReach =
+                    network.getPeers().stream().map(Peer::getProgress).reduce(Positions.ZERO, Positions::max);
+        } else if (++diskLagTicks % MAX_DISK_LAG_TICKS == 0 && transferLeadership()) {
+            LOG.warn(
+                    "Group {}: handing leadership over, because the disk is {} ms behind a follower's",
+                    context.group(),
+                    diskLagTicks * RaftGroup.TICK_MILLIS);
         }
     }
 

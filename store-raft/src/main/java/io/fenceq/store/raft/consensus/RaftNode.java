@@ -75,6 +75,7 @@ final class RaftNode {
     private void sendRequest(String peerName, Message request, Consumer<Message> callback) {
         if (request instanceof AppendEntriesRequest append) {
             context.runOnEventLoop(() -> {
+                electionPolicy.recordLeader(context.getNodeName());
                 recovery.recordSentEntries(append);
                 network.sendRequest(peerName, request, callback);
             });
@@ -91,7 +92,7 @@ final class RaftNode {
 
     private boolean admitCandidate(String candidate, RequestVoteRequest request) {
         if (!request.getPreVote()) {
-            electionPolicy.setExpectedLeader(candidate);
+            electionPolicy.recordCandidate(candidate, request.getTerm());
             return true;
         }
         int logComparison = Positions.ORDER.compare(Positions.getCandidateLastEntry(request), storage.getLastEntry());
@@ -103,7 +104,7 @@ final class RaftNode {
         RpcRequestClosure done = new ResponseClosure(responder);
         if (request instanceof AppendEntriesRequest append) {
             if (append.getTerm() >= storage.getTerm()) {
-                electionPolicy.setExpectedLeader(senderName);
+                electionPolicy.recordLeader(senderName);
             }
             Message response = node.handleAppendEntriesRequest(paceCommitIndex(append), done);
             if (response != null) {

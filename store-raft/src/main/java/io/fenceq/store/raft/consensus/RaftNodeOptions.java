@@ -51,10 +51,17 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
         setSharedSnapshotTimer(true);
         setAppendEntriesExecutors(new DefaultFixedThreadsExecutorGroup(new ExecutorService[] {context.eventLoop()}));
 
-        RaftOptions raft = getRaftOptions();
+        RaftOptions raft = new RaftOptions() {
+            /** Also extends a candidate's wait for votes, whose fixed part cannot be changed. */
+            @Override
+            public int getMaxElectionDelayMs() {
+                ElectionPolicy policy = electionPolicy;
+                return ELECTION_CHECK_MILLIS + (policy == null ? 0 : policy.getBackoffMillis());
+            }
+        };
+        setRaftOptions(raft);
         raft.setElectionHeartbeatFactor(
                 ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS / ElectionPolicy.HEARTBEAT_INTERVAL_MILLIS);
-        raft.setMaxElectionDelayMs(ELECTION_CHECK_MILLIS);
         raft.setMaxBodySize(MAX_BYTES_PER_REQUEST);
         raft.setMaxReplicatorInflightMsgs(MAX_REQUESTS_IN_FLIGHT);
         raft.setMaxAppendBufferSize(MAX_BYTES_PER_FSYNC);

@@ -18,12 +18,23 @@ final class ElectionPolicyTest {
 
     @Test
     void shortensTheTimeoutOnlyWhileTheLeaderIsDisconnected() {
-        first.setExpectedLeader("c");
+        first.recordLeader("c");
         assertTrue(first.getTimeoutMillis() < ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS);
         connectedPeers.add("c");
         assertEquals(ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS, first.getTimeoutMillis());
-        first.setExpectedLeader("a");
+        first.recordLeader("a");
         assertEquals(ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS, first.getTimeoutMillis());
+    }
+
+    @Test
+    void backsOffFromTheSecondElectionUntilThereIsALeader() {
+        first.recordCandidate("a", 5);
+        first.recordCandidate("b", 5);
+        assertEquals(0, first.getBackoffMillis());
+        first.recordCandidate("a", 6);
+        assertTrue(first.getTimeoutMillis() > ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS);
+        first.recordLeader("b");
+        assertEquals(0, first.getBackoffMillis());
     }
 
     @Test

@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -98,6 +100,41 @@ final class ReplicationTest {
             cluster.getReplica(oldLeader).resume();
 
             assertNotNull(staleProposal.join());
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void replacesALeaderWhoseDiskHangs() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            String oldLeader = cluster.waitForLeader();
+            CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+            cluster.getReplica(oldLeader).beforeSync = diskRecovery::join;
+            try {
+                cluster.commitCommands(1, 100);
+                waitUntil(
+                        "another replica leads", () -> !cluster.waitForLeader().equals(oldLeader));
+                cluster.commitCommands(5, 100);
+            } finally {
+                diskRecovery.complete(null);
+            }
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void electsALeaderWhenSavingTheVotesTakesLongerThanTheElectionTimeout() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            String oldLeader = cluster.waitForLeader();
+            List<TestReplica> followers = TestCluster.getOtherNames(oldLeader).stream()
+                    .map(cluster::getReplica)
+                    .toList();
+            followers.forEach(replica ->
+                    replica.beforeSync = () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400)));
+            cluster.crashReplica(oldLeader);
+
+            cluster.waitForLeader();
+            followers.forEach(replica -> replica.beforeSync = () -> {});
             cluster.assertNothingLost();
         }
     }

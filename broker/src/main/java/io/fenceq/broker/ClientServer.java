@@ -6,11 +6,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.metric.NoopMeterRegistry;
-import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -39,7 +39,7 @@ final class ClientServer {
         InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
         if (socketAddress.isUnresolved()) throw new IOException("cannot listen on " + address + ": unknown host");
 
-        eventLoops = EventLoopGroups.newEventLoopGroup(config.clientThreadCount(), "fenceq-client");
+        eventLoops = EventLoops.createEventLoopGroup("fenceq-client", config.clientThreadCount());
         coreAccess = new CoreAccess(coreLoop, eventLoops);
         streamApi = new StreamApi(coreAccess);
         BufferBudgets budgets = BufferBudgets.create(config.bufferBudgetBytes());

@@ -29,23 +29,29 @@ final class NodeJvm {
             if (line.startsWith("-")) command.add(line);
         }
 
-        for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
-            if (option.startsWith("-XX:SharedArchiveFile=")) command.add(option);
-        }
-
-        long memoryMebibytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        long heapMebibytes =
-                Math.max(MIN_HEAP_MEBIBYTES, Math.min(MAX_HEAP_MEBIBYTES, memoryMebibytes / 2 / nodeCount));
-        command.add("-Xmx" + heapMebibytes + "m");
-        command.add("-Xms" + heapMebibytes / 4 + "m");
-        // With less than a core per node, the optimizing compiler would take most of the CPU for the first minutes.
-        if (Runtime.getRuntime().availableProcessors() < nodeCount) command.add("-XX:TieredStopAtLevel=1");
-
-        Splitter.on(CharMatcher.whitespace())
+        List<String> userOptions = Splitter.on(CharMatcher.whitespace())
                 .omitEmptyStrings()
-                .split(System.getenv().getOrDefault("FENCEQ_JAVA_OPTIONS", ""))
-                .forEach(command::add);
+                .splitToList(System.getenv().getOrDefault("FENCEQ_JAVA_OPTIONS", ""));
+        int coresPerNode = Runtime.getRuntime().availableProcessors() / nodeCount;
+        // A concurrent collector needs spare cores, and cannot use the class archive. See journal/jvm-options.md.
+        boolean usesZgc = coresPerNode >= 2 && userOptions.stream().noneMatch(option -> option.matches("-XX:.Use.+GC"));
+        if (usesZgc) {
+            command.addAll(List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch"));
+        } else {
+            for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+                if (option.startsWith("-XX:SharedArchiveFile=")) command.add(option);
+            }
+        }
+        if (userOptions.stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {
+            long heapMebibytes = computeHeapMebibytes(nodeCount);
+            command.add("-Xmx" + heapMebibytes + "m");
+            command.add("-Xms" + heapMebibytes / (usesZgc ? 2 : 4) + "m");
+            if (usesZgc) command.add("-XX:SoftMaxHeapSize=" + heapMebibytes / 2 + "m");
+        }
+        // With less than a core per node, the optimizing compiler would take most of the CPU for the first minutes.
+        if (coresPerNode == 0) command.add("-XX:TieredStopAtLevel=1");
+        command.addAll(userOptions);
+
         String classPath = Splitter.on(File.pathSeparatorChar)
                 .omitEmptyStrings()
                 .splitToStream(System.getProperty("java.class.path"))
@@ -53,5 +59,11 @@ final class NodeJvm {
                 .collect(Collectors.joining(File.pathSeparator));
         command.addAll(List.of("-cp", classPath, FenceqCommand.class.getName()));
         return command;
+    }
+
+    private static long computeHeapMebibytes(int nodeCount) {
+        long memoryMebibytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return Math.max(MIN_HEAP_MEBIBYTES, Math.min(MAX_HEAP_MEBIBYTES, memoryMebibytes / 2 / nodeCount));
     }
 }

@@ -2,6 +2,7 @@ package io.fenceq.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -34,8 +35,12 @@ public final class EventLoops {
 
     /** Returns an event loop with its own thread, whose name starts with {@code threadName}. */
     public static EventLoop createEventLoop(String threadName) {
+        return createEventLoopGroup(threadName, 1).next();
+    }
+
+    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
         IoHandlerFactory handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), handlerFactory) {
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName), handlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
                 return new SingleThreadIoEventLoop(
@@ -46,7 +51,7 @@ public final class EventLoops {
                         RejectedExecutionHandlers.reject(),
                         TASK_QUANTUM_MILLIS);
             }
-        }.next();
+        };
     }
 
     /** Closes the connections of {@code eventLoop} and waits for its thread to end. Call it from another thread. */

@@ -1,0 +1,32 @@
+# The nodes' garbage collector
+
+## Problem
+
+A task passes two brokers and two store replicas, so a pause in any of them delays it. Under the reference load, G1 paused a
+broker for 7 to 13 ms on a quiet machine and for 35 to 80 ms on a busy one, although its pause goal was 10 ms.
+
+## Options
+
+`workloads/reference.json` with 18 s of warm-up and 12 s measured, 3 brokers and 3 replicas on an otherwise idle 32-vCPU VM, at
+commit 2bdc94c, with a 4 GiB heap limit. One run each, on a host whose CPU contention varied between runs, so only the large
+differences count. The first three runs still had a backlog from the warm-up, which dominates their p99.
+
+| Collector | JDK | Dispatch p50 (ms) | p99 (ms) | Worst task in second 10 (ms) |
+|---|---|---|---|---|
+| G1, 10 ms goal, `-Xms1g` | 17 | 13.7 | 1,260 | 7,021 |
+| G1, `-Xms4g -Xmn2g`, tenuring after one collection | 17 | 11.9 | 5,407 | 9,183 |
+| ZGC, `-Xms4g` | 17 | 6.8 | 865 | 459 |
+| ZGC, `-Xms4g`, pre-touched, 2 threads | 17 | 8.9 | 34 | 413 |
+| Shenandoah, `-Xms4g`, 2 threads | 17 | 6.7 | 28 | 6,967 |
+| ZGC (generational), `-Xms4g` | 25 | 5.3 | 13 | 43 |
+
+A large young generation was expected to help G1 by making pauses rare, and gave the worst run. The likely cause, not isolated,
+is the page fault at the first touch of each heap page, which is slow in a VM. A broker's CPU time over the run was about the same
+with G1 (117-130 s) and ZGC (109-119 s).
+
+## Choice
+
+The nodes of a local cluster use ZGC when there are at least two cores per node; Shenandoah is missing from some JDK builds. Half of
+the heap limit is pre-touched and set as the soft limit, so that a cluster does not take 24 GiB at once. That combination is not
+among the runs above. On smaller machines G1 stays, because a concurrent collector has no spare core there, and because ZGC cannot
+use the class data sharing archive.

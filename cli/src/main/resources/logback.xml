@@ -6,5 +6,7 @@
   <logger name="io.fenceq" level="${FENCEQ_LOG_LEVEL:-INFO}"/>
   <!-- The load generator has thousands of clients, and reconnections and lost leases are expected in its runs. -->
   <logger name="io.fenceq.client" level="ERROR"/>
+  <!-- The Raft library warns several times a second about a replica that is down; fenceq logs that once. -->
+  <logger name="com.alipay.sofa.jraft" level="ERROR"/>
   <root level="WARN"><appender-ref ref="STDERR"/></root>
 </configuration>

@@ -89,6 +89,7 @@ class StoreNodeTest {
             cluster.startAndInitialize();
             BlockingStore store = connectAndAcquire(cluster);
             cluster.assignAddress("store-3");
+            cluster.assignAddress("store-4");
             for (String name : NODE_NAMES) {
                 cluster.stopNode(name);
                 cluster.startNode(name);
@@ -103,12 +104,13 @@ class StoreNodeTest {
                     report.checksumByNode().keySet());
             assertFalse(report.hasMismatch());
 
-            StoreAdmin.changeReplicas(addresses.get(3), Set.of(), Set.of("store-1", "store-2"), TIMEOUT);
+            cluster.startNode("store-4");
+            StoreAdmin.changeReplicas(addresses.get(3), Set.of("store-4"), Set.of("store-1", "store-2"), TIMEOUT);
             for (String name : NODE_NAMES) cluster.stopNode(name);
             commitRows(store, 5);
             assertAllRowsPresent(store);
             assertEquals(
-                    List.of("store-3"),
+                    List.of("store-3", "store-4"),
                     StoreAdmin.getStatus(addresses.get(3), TIMEOUT).replicaNames());
         }
     }

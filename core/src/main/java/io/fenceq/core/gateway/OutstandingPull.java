@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway;
 
+import io.fenceq.core.proto.Recall;
+
 /** Credits of one session that are at an owner. */
 final class OutstandingPull {
     final long id;
@@ -7,7 +9,7 @@ final class OutstandingPull {
     final WorkerPool.Supply supply;
     final long sentNanos;
     int credits;
-    boolean isRecalled;
+    private boolean isWithdrawn;
 
     OutstandingPull(long id, Session session, WorkerPool.Supply supply, int credits, long sentNanos) {
         this.id = id;
@@ -17,11 +19,16 @@ final class OutstandingPull {
         this.sentNanos = sentNanos;
     }
 
-    /** Asks the owner to return the unused credits. */
+    /** Asks the owner to return the unused credits. A lease that it has begun to prepare still starts. */
     void recall() {
-        if (isRecalled) return;
-        isRecalled = true;
         supply.recallablePulls.remove(this);
-        supply.link.append().addRecalledPullIds(id);
+        supply.link.append().addRecalls(Recall.newBuilder().setPullId(id).setIsSessionEnded(isWithdrawn));
+    }
+
+    /** Asks the owner to start no further lease. */
+    void withdraw() {
+        if (isWithdrawn) return;
+        isWithdrawn = true;
+        recall();
     }
 }

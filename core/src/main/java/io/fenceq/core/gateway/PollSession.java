@@ -118,7 +118,7 @@ final class PollSession extends Session {
         timer.cancel();
         pool.unwatchPoll(this);
         pool.addCredits(this, -freeCredits);
-        List.copyOf(pulls).forEach(OutstandingPull::recall);
+        List.copyOf(pulls).forEach(OutstandingPull::withdraw);
         polls.pools.leavePool(pool);
         onFinished.accept(this);
     }

@@ -44,7 +44,7 @@ final class StreamSession extends Session {
     void stop() {
         isStopped = true;
         pool.addCredits(this, -freeCredits);
-        List.copyOf(pulls).forEach(OutstandingPull::recall);
+        List.copyOf(pulls).forEach(OutstandingPull::withdraw);
     }
 
     void unsubscribe() {

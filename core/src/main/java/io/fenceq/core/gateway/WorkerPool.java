@@ -22,6 +22,10 @@ final class WorkerPool {
         final OwnerLink link;
         final Set<OutstandingPull> recallablePulls = new LinkedHashSet<>();
         int announcedTasks;
+
+        /** Whether the owner's last announcement had tasks, even if they have all been pulled since. */
+        boolean hasTasks;
+
         int earnedCredits;
         int outstandingCredits;
 
@@ -81,6 +85,7 @@ final class WorkerPool {
     void setAnnouncedTasks(OwnerLink link, int taskCount) {
         Supply supply = suppliesByLink.computeIfAbsent(link, Supply::new);
         supply.announcedTasks = taskCount;
+        supply.hasTasks = taskCount > 0;
         if (taskCount > 0) announcedSupplies.add(supply);
         else announcedSupplies.remove(supply);
         pools.markChanged(this);
@@ -144,7 +149,8 @@ final class WorkerPool {
 
     private void recallStandingCredits() {
         for (Supply supply : suppliesByLink.values()) {
-            if (supply.announcedTasks > 0) continue;
+            // A pull for announced tasks is not spare. Recalling it would pass one credit between two owners forever.
+            if (supply.hasTasks) continue;
             while (!supply.recallablePulls.isEmpty())
                 supply.recallablePulls.iterator().next().recall();
         }

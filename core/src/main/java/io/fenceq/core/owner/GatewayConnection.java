@@ -8,6 +8,7 @@ import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.PoolSubscription;
 import io.fenceq.core.proto.Probe;
 import io.fenceq.core.proto.Pull;
+import io.fenceq.core.proto.Recall;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Link;
@@ -64,9 +65,10 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
             pullsById.put(pull.getPullId(), pendingPull);
             owner.dispatcher.addPull(pendingPull);
         }
-        for (int i = 0; i < frame.getRecalledPullIdsCount(); i++) {
-            PendingPull pull = pullsById.get(frame.getRecalledPullIds(i));
-            if (pull != null) pull.withdraw();
+        for (Recall recall : frame.getRecallsList()) {
+            PendingPull pull = pullsById.get(recall.getPullId());
+            if (pull != null && recall.getIsSessionEnded()) pull.withdraw();
+            else if (pull != null) pull.returnUnusedCredits();
         }
         for (ShardRequest request : frame.getRequestsList()) {
             long id = request.getId();

@@ -10,6 +10,7 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Queues of unknown group are assumed to share one, which is always safe. Groups are looked up only when two queues
  * meet in one list, and only to let independent groups proceed.
+ *
+ * <p>While a key is suspended, every failed enqueue stays in its list as a marker, and a retry takes its marker's index.
+ * So repeating the failed calls keeps their order, whatever is known about the groups at the time.
  */
 final class KeySequencer {
     /** Reports results to the callers. */
@@ -37,6 +41,9 @@ final class KeySequencer {
     /** Beyond this many markers, all keys are suspended, because dropping a marker could reorder its key. */
     static final int MAX_MARKERS = 500_000;
 
+    /** Beyond this many rejected calls of one key, their order is not kept, so only a resume ends the suspension. */
+    static final int MAX_REJECTED_PER_KEY = 10_000;
+
     private static final int MAX_BATCH_TASKS = 1_000;
     private static final int MAX_BATCH_BYTES = 2 << 20;
 
@@ -45,8 +52,8 @@ final class KeySequencer {
     private final Results results;
     private final OrderingGroups groups;
     private final Map<String, List<PendingEnqueue>> entriesByKey = new HashMap<>();
+    private final Map<PendingEnqueue.TaskId, PendingEnqueue> markersByTask = new HashMap<>();
     private Set<String> changedKeys = new LinkedHashSet<>();
-    private int markerCount;
     private boolean areAllKeysSuspended;
 
     KeySequencer(ClientEnvironment environment, RetryingCaller caller, Results results) {
@@ -63,42 +70,28 @@ final class KeySequencer {
     /** Appends {@code enqueue} to its key's order; with a {@code refusal}, as one that has failed. */
     void add(PendingEnqueue enqueue, @Nullable Problem refusal) {
         String key = enqueue.task.getOrderingKey();
+        PendingEnqueue marker = markersByTask.isEmpty() ? null : markersByTask.get(enqueue.getTaskId());
         List<PendingEnqueue> entries = entriesByKey.computeIfAbsent(key, unused -> new ArrayList<>(2));
-        PendingEnqueue marker = insertEntry(entries, enqueue);
-        if (areAllKeysSuspended || (refusal != null && marker != null)) {
-            reject(enqueue, marker);
-        } else if (refusal != null) {
+        if (marker == null || marker.requiresResume) {
+            entries.add(enqueue);
+        } else {
+            enqueue.mayBeApplied = marker.mayBeApplied;
+            entries.set(entries.indexOf(marker), enqueue);
+            removeMarker(marker);
+        }
+        if (refusal != null) {
             fail(enqueue, refusal);
-        } else if (entries.size() == 1) {
+        } else if (entries.size() == 1 && !areAllKeysSuspended) {
             send(key, List.of(enqueue));
             return;
         }
         scheduleScan(key);
     }
 
-    /** Puts a retry at the index of its marker, and anything else last. Returns an earlier marker of the same queue. */
-    private @Nullable PendingEnqueue insertEntry(List<PendingEnqueue> entries, PendingEnqueue enqueue) {
-        PendingEnqueue firstMarker = null;
-        for (int index = 0; markerCount > 0 && index < entries.size(); index++) {
-            PendingEnqueue entry = entries.get(index);
-            if (entry.state != PendingEnqueue.State.SUSPENDING
-                    || !entry.getQueue().equals(enqueue.getQueue())) continue;
-            if (entry.task.getTaskKey().equals(enqueue.task.getTaskKey())) {
-                enqueue.isRetry = true;
-                enqueue.mayBeApplied = entry.mayBeApplied;
-                entries.set(index, enqueue);
-                markerCount--;
-                return firstMarker;
-            }
-            if (firstMarker == null) firstMarker = entry;
-        }
-        entries.add(enqueue);
-        return firstMarker;
-    }
-
     /** Removes the markers of the group of {@code queue}, and rejects the enqueues that were made behind them. */
     void resumeKey(String queue, String key) {
-        removeMarkers(key, marker -> groups.isSameGroup(queue, marker.getQueue()));
+        removeMarkers(
+                key, marker -> groups.compareQueues(queue, marker.getQueue()) == OrderingGroups.Relation.SAME_GROUP);
     }
 
     void resumeAllKeys() {
@@ -107,14 +100,9 @@ final class KeySequencer {
     }
 
     private void removeMarkers(String key, Predicate<PendingEnqueue> isResumed) {
-        List<PendingEnqueue> entries = entriesByKey.get(key);
-        if (entries == null) return;
-        scan(key, entries, false);
-        for (PendingEnqueue entry : entries) {
-            if (entry.state == PendingEnqueue.State.SUSPENDING && isResumed.test(entry)) {
-                entry.state = PendingEnqueue.State.FINISHED;
-                markerCount--;
-            }
+        scan(key, false);
+        for (PendingEnqueue entry : entriesByKey.getOrDefault(key, List.of())) {
+            if (entry.isMarker() && isResumed.test(entry)) removeMarker(entry);
         }
         scheduleScan(key);
     }
@@ -128,10 +116,7 @@ final class KeySequencer {
     private void scanChangedKeys() {
         Set<String> keys = changedKeys;
         changedKeys = new LinkedHashSet<>();
-        for (String key : keys) {
-            List<PendingEnqueue> entries = entriesByKey.get(key);
-            if (entries != null) scan(key, entries, true);
-        }
+        for (String key : keys) scan(key, true);
     }
 
     /** The entries of one ordering group that a scan has passed. */
@@ -139,9 +124,6 @@ final class KeySequencer {
         final List<PendingEnqueue> batch = new ArrayList<>();
         int batchBytes;
         boolean isBlocked;
-
-        @Nullable
-        PendingEnqueue marker;
 
         void addToBatch(PendingEnqueue entry) {
             batchBytes += entry.task.getSerializedSize();
@@ -155,44 +137,38 @@ final class KeySequencer {
         }
     }
 
-    /** Sends every entry that nothing earlier blocks, and rejects those behind a marker. */
-    private void scan(String key, List<PendingEnqueue> entries, boolean mayAwaitLookup) {
+    /**
+     * Sends every entry that nothing earlier blocks, and rejects those behind a marker. An entry behind a marker whose
+     * group is not yet known waits if {@code mayAwaitLookup}, and fails otherwise.
+     */
+    private void scan(String key, boolean mayAwaitLookup) {
+        List<PendingEnqueue> entries = entriesByKey.get(key);
+        if (entries == null) return;
         entries.removeIf(entry -> entry.state == PendingEnqueue.State.FINISHED);
-        boolean isLookupPending = startLookups(key, entries) && mayAwaitLookup;
-        long nowMillis = environment.getTimeMillis();
+        startLookups(key, entries);
         Map<String, Lane> lanes = new LinkedHashMap<>();
+        Map<String, PendingEnqueue> markersByQueue = new LinkedHashMap<>();
         boolean hasUnknownGroup = false;
-        PendingEnqueue firstMarker = null;
-        PendingEnqueue unknownGroupMarker = null;
+        int rejectedCount = 0;
         for (PendingEnqueue entry : entries) {
+            if (entry.state == PendingEnqueue.State.WAITING)
+                failIfStopped(entry, markersByQueue.values(), mayAwaitLookup);
+            if (entry.state == PendingEnqueue.State.REJECTED && ++rejectedCount > MAX_REJECTED_PER_KEY) {
+                removeMarker(entry);
+                markersByQueue.values().forEach(marker -> marker.requiresResume = true);
+            }
+            if (entry.state == PendingEnqueue.State.SUSPENDING) markersByQueue.putIfAbsent(entry.getQueue(), entry);
+            if (entry.state == PendingEnqueue.State.FINISHED || entry.state == PendingEnqueue.State.REJECTED) continue;
+
             String group = groups.findGroup(entry.getQueue());
             // A queue of unknown group has a lane of its own. No group name contains a space.
             Lane lane = lanes.computeIfAbsent(group != null ? group : " " + entry.getQueue(), unused -> new Lane());
             hasUnknownGroup |= group == null;
-            if (entry.state == PendingEnqueue.State.WAITING) {
-                boolean isExpired = nowMillis >= entry.deadlineMillis;
-                PendingEnqueue marker = lane.marker;
-                if (marker == null && (isExpired || !isLookupPending)) {
-                    marker = group == null ? firstMarker : unknownGroupMarker;
-                }
-                if (marker != null || areAllKeysSuspended) {
-                    reject(entry, marker);
-                } else if (isExpired) {
-                    fail(entry, Problems.create(ErrorCode.UNAVAILABLE, "timed out behind an earlier task of its key"));
-                } else if (lane.isBlocked || (hasUnknownGroup && lanes.size() > 1)) {
-                    lane.isBlocked = true;
-                } else {
-                    lane.addToBatch(entry);
-                }
-            }
-            if (entry.state == PendingEnqueue.State.SENT) {
-                lane.isBlocked = true;
-            } else if (entry.state == PendingEnqueue.State.SUSPENDING) {
-                if (lane.marker == null) lane.marker = entry;
-                if (firstMarker == null) firstMarker = entry;
-                if (unknownGroupMarker == null && group == null) unknownGroupMarker = entry;
-            }
+            lane.isBlocked |= entry.state != PendingEnqueue.State.WAITING || (hasUnknownGroup && lanes.size() > 1);
+            if (!lane.isBlocked) lane.addToBatch(entry);
         }
+        if (rejectedCount > 0 && markersByQueue.isEmpty())
+            entries.stream().filter(PendingEnqueue::isMarker).forEach(this::removeMarker);
         entries.removeIf(entry -> entry.state == PendingEnqueue.State.FINISHED);
         if (entries.isEmpty()) entriesByKey.remove(key);
         for (Lane lane : lanes.values()) {
@@ -200,20 +176,35 @@ final class KeySequencer {
         }
     }
 
-    /** Returns whether the group of some entry is being looked up. */
-    private boolean startLookups(String key, List<PendingEnqueue> entries) {
-        boolean hasSeveralQueues = false;
+    private void failIfStopped(
+            PendingEnqueue entry, Collection<PendingEnqueue> earlierMarkers, boolean mayAwaitLookup) {
+        boolean mayBeSuspended = false;
+        for (PendingEnqueue marker : earlierMarkers) {
+            OrderingGroups.Relation relation = groups.compareQueues(entry.getQueue(), marker.getQueue());
+            if (relation == OrderingGroups.Relation.SAME_GROUP) {
+                reject(entry, marker);
+                return;
+            }
+            mayBeSuspended |= relation != OrderingGroups.Relation.OTHER_GROUP;
+        }
+        if (areAllKeysSuspended) {
+            reject(entry, null);
+        } else if (environment.getTimeMillis() >= entry.deadlineMillis || (mayBeSuspended && !mayAwaitLookup)) {
+            fail(entry, Problems.create(ErrorCode.UNAVAILABLE, "an earlier task of its ordering key is unresolved"));
+        }
+    }
+
+    /** Looks up the unknown groups if an entry waits and several queues are involved. */
+    private void startLookups(String key, List<PendingEnqueue> entries) {
+        Set<String> queues = new LinkedHashSet<>();
         boolean hasWaitingEntry = false;
         for (PendingEnqueue entry : entries) {
-            hasSeveralQueues |= !entry.getQueue().equals(entries.get(0).getQueue());
+            queues.add(entry.getQueue());
+
             hasWaitingEntry |= entry.state == PendingEnqueue.State.WAITING;
         }
-        if (!hasSeveralQueues || !hasWaitingEntry) return false;
-        boolean isPending = false;
-        for (PendingEnqueue entry : entries) {
-            if (groups.findGroup(entry.getQueue()) == null) isPending |= groups.startLookup(entry.getQueue(), key);
-        }
-        return isPending;
+        if (!hasWaitingEntry || queues.size() == 1) return;
+        for (String queue : queues) groups.startLookup(queue, key);
     }
 
     private void send(String key, List<PendingEnqueue> batch) {
@@ -264,7 +255,7 @@ final class KeySequencer {
 
     private void fail(PendingEnqueue entry, Problem problem) {
         results.fail(entry, FenceqException.create(problem, entry.mayBeApplied));
-        leaveMarker(entry);
+        leaveMarker(entry, PendingEnqueue.State.SUSPENDING);
     }
 
     private void reject(PendingEnqueue entry, @Nullable PendingEnqueue marker) {
@@ -272,23 +263,28 @@ final class KeySequencer {
                 entry,
                 marker == null
                         ? OrderingKeySuspendedException.createForAllKeys(entry.mayBeApplied)
-                        : OrderingKeySuspendedException.create(marker.task, entry.mayBeApplied));
+                        : OrderingKeySuspendedException.create(marker, entry.mayBeApplied));
         // A task that may still commit must be resolved before any later one is sent.
-        if (entry.mayBeApplied || entry.isRetry) {
-            leaveMarker(entry);
+        leaveMarker(entry, entry.mayBeApplied ? PendingEnqueue.State.SUSPENDING : PendingEnqueue.State.REJECTED);
+    }
+
+    private void leaveMarker(PendingEnqueue entry, PendingEnqueue.State state) {
+        entry.state = PendingEnqueue.State.FINISHED;
+        PendingEnqueue earlierMarker = markersByTask.get(entry.getTaskId());
+        if (earlierMarker != null) {
+            earlierMarker.mayBeApplied |= entry.mayBeApplied;
+            if (state == PendingEnqueue.State.SUSPENDING) earlierMarker.state = state;
+        } else if (markersByTask.size() == MAX_MARKERS) {
+            areAllKeysSuspended = true;
         } else {
-            entry.state = PendingEnqueue.State.FINISHED;
+            entry.state = state;
+            entry.task = entry.task.toBuilder().clearPayload().clearHeaders().build();
+            markersByTask.put(entry.getTaskId(), entry);
         }
     }
 
-    private void leaveMarker(PendingEnqueue entry) {
-        if (markerCount == MAX_MARKERS) {
-            areAllKeysSuspended = true;
-            entry.state = PendingEnqueue.State.FINISHED;
-            return;
-        }
-        markerCount++;
-        entry.state = PendingEnqueue.State.SUSPENDING;
-        entry.task = entry.task.toBuilder().clearPayload().clearHeaders().build();
+    private void removeMarker(PendingEnqueue marker) {
+        marker.state = PendingEnqueue.State.FINISHED;
+        markersByTask.remove(marker.getTaskId());
     }
 }

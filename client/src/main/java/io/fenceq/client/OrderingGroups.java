@@ -15,8 +15,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Caches the ordering group of each queue, and looks it up on request. A failed lookup leaves the group unknown. */
+/** Caches the ordering group of each queue, and looks it up on request. */
 final class OrderingGroups {
+    enum Relation {
+        SAME_GROUP,
+        OTHER_GROUP,
+        UNKNOWN
+    }
+
     private static final int MAX_CACHED_QUEUES = 200_000;
     private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
     private static final long LOOKUP_RETRY_MILLIS = 1_000;
@@ -26,7 +32,7 @@ final class OrderingGroups {
     private final Consumer<String> onLookupEnded;
     private final Map<String, String> groupsByQueue = new LinkedHashMap<>();
     private final Map<String, Set<String>> waitingKeysByQueue = new HashMap<>();
-    private final Set<String> recentlyFailedQueues = new HashSet<>();
+    private final Set<String> recentlyRefusedQueues = new HashSet<>();
 
     /** {@code onLookupEnded} receives each ordering key that was passed to {@link #startLookup}. */
     OrderingGroups(ClientEnvironment environment, RetryingCaller caller, Consumer<String> onLookupEnded) {
@@ -40,11 +46,16 @@ final class OrderingGroups {
         return groupsByQueue.get(queue);
     }
 
-    /** Returns whether the queues are known to share their key order. */
-    boolean isSameGroup(String queue, String otherQueue) {
-        if (queue.equals(otherQueue)) return true;
+    /** A queue whose lookup was refused is assumed to share the group of every other. */
+    Relation compareQueues(String queue, String otherQueue) {
+        if (queue.equals(otherQueue)) return Relation.SAME_GROUP;
         String group = findGroup(queue);
-        return group != null && group.equals(findGroup(otherQueue));
+        String otherGroup = findGroup(otherQueue);
+        if (group != null && otherGroup != null)
+            return group.equals(otherGroup) ? Relation.SAME_GROUP : Relation.OTHER_GROUP;
+        return recentlyRefusedQueues.contains(queue) || recentlyRefusedQueues.contains(otherQueue)
+                ? Relation.SAME_GROUP
+                : Relation.UNKNOWN;
     }
 
     void recordQueue(Queue queue) {
@@ -57,9 +68,9 @@ final class OrderingGroups {
         groupsByQueue.remove(queue);
     }
 
-    /** Returns whether a lookup of {@code queue} is now in progress, which is false shortly after one has failed. */
-    boolean startLookup(String queue, String orderingKey) {
-        if (recentlyFailedQueues.contains(queue)) return false;
+    /** Looks up the group of {@code queue}, unless it is known or was refused a moment ago. */
+    void startLookup(String queue, String orderingKey) {
+        if (groupsByQueue.containsKey(queue) || recentlyRefusedQueues.contains(queue)) return;
         Set<String> waitingKeys = waitingKeysByQueue.get(queue);
         if (waitingKeys == null) {
             waitingKeys = new LinkedHashSet<>();
@@ -71,15 +82,14 @@ final class OrderingGroups {
                     (response, mayBeApplied) -> finishLookup(queue, response));
         }
         waitingKeys.add(orderingKey);
-        return true;
     }
 
     private void finishLookup(String queue, Response response) {
         if (response.hasGetQueue()) {
             recordQueue(response.getGetQueue());
-        } else {
-            recentlyFailedQueues.add(queue);
-            environment.schedule(LOOKUP_RETRY_MILLIS, () -> recentlyFailedQueues.remove(queue));
+        } else if (!response.getProblem().getRetryable()) {
+            recentlyRefusedQueues.add(queue);
+            environment.schedule(LOOKUP_RETRY_MILLIS, () -> recentlyRefusedQueues.remove(queue));
         }
         requireNonNull(waitingKeysByQueue.remove(queue)).forEach(onLookupEnded);
     }

@@ -18,11 +18,14 @@ public final class OrderingKeySuspendedException extends FenceqException {
                 .build());
     }
 
-    static OrderingKeySuspendedException create(EnqueueTaskRequest failedTask, boolean mayBeApplied) {
+    static OrderingKeySuspendedException create(PendingEnqueue marker, boolean mayBeApplied) {
+        EnqueueTaskRequest failedTask = marker.task;
+        String remedy =
+                marker.requiresResume ? "call resumeOrderingKey" : "enqueue that task again or call resumeOrderingKey";
         return new OrderingKeySuspendedException(
                 "orderingKey '" + failedTask.getOrderingKey()
                         + "' is suspended because the enqueue of taskKey '" + failedTask.getTaskKey() + "' to queue '"
-                        + failedTask.getQueue() + "' failed; enqueue that task again or call resumeOrderingKey",
+                        + failedTask.getQueue() + "' failed; " + remedy,
                 mayBeApplied);
     }
 

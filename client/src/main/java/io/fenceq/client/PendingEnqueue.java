@@ -11,8 +11,12 @@ final class PendingEnqueue {
         SENT,
         /** The caller has its error. The marker stays until the task is retried or its key is resumed. */
         SUSPENDING,
+        /** Rejected behind a suspending marker. The marker only keeps the index for a retry. */
+        REJECTED,
         FINISHED
     }
+
+    record TaskId(String queue, String orderingKey, String taskKey) {}
 
     final long deadlineMillis;
     final CompletableFuture<EnqueueTaskResponse> result;
@@ -21,8 +25,8 @@ final class PendingEnqueue {
     State state = State.WAITING;
     boolean mayBeApplied;
 
-    /** This call repeats a failed one, so the key stays suspended unless it succeeds. */
-    boolean isRetry;
+    /** Of a marker: a retry cannot replace it. */
+    boolean requiresResume;
 
     /** A batch with this task was refused, and each of its tasks needs its own result. */
     boolean mustBeSentAlone;
@@ -31,6 +35,14 @@ final class PendingEnqueue {
         this.task = task;
         this.deadlineMillis = deadlineMillis;
         this.result = result;
+    }
+
+    TaskId getTaskId() {
+        return new TaskId(task.getQueue(), task.getOrderingKey(), task.getTaskKey());
+    }
+
+    boolean isMarker() {
+        return state == State.SUSPENDING || state == State.REJECTED;
     }
 
     String getQueue() {

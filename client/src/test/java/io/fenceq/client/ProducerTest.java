@@ -20,6 +20,7 @@ import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,8 +100,7 @@ class ProducerTest {
 
         enqueue("pay.charges", "charge", "k");
         enqueue("pay.refunds", "refund", "k");
-        getStream().accept(takeEnqueue("charge"));
-        takeEnqueue("refund");
+        takeEnqueue("charge", "refund");
     }
 
     @Test
@@ -202,6 +202,42 @@ class ProducerTest {
         getStream().accept(takeEnqueue("other"));
 
         assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "refund", "k")));
+        enqueue("q", "charge", "k");
+        takeEnqueue("charge");
+    }
+
+    @Test
+    void keepsOrderOfRepeatedCallsAfterBufferOverflowInTwoQueues() {
+        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(3));
+        for (int index = 0; index < 3; index++) enqueue("q", "other", "other-key-" + index);
+        for (int round = 0; round < 2; round++) {
+            enqueue("pay.charges", "charge", "k");
+            enqueue("pay.charges", "fee", "k");
+            enqueue("pay.refunds", "refund", "k");
+            if (round == 0) getStream().takeRequests().forEach(getStream()::accept);
+        }
+
+        List<String> sentTaskKeys = new ArrayList<>();
+        for (int round = 0; round < 5; round++) {
+            for (Request request : getStream().takeRequests()) {
+                if (request.hasEnqueueTask())
+                    sentTaskKeys.add(request.getEnqueueTask().getTaskKey());
+                request.getEnqueueTasks().getTasksList().forEach(task -> sentTaskKeys.add(task.getTaskKey()));
+                getStream().accept(request);
+            }
+        }
+        assertEquals(List.of("charge", "fee", "refund"), sentTaskKeys);
+    }
+
+    @Test
+    void requiresResumeAfterTooManyRejectionsOfOneKey() {
+        enqueue("q", "charge", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.INVALID_ARGUMENT);
+        for (int index = 0; index <= KeySequencer.MAX_REJECTED_PER_KEY; index++) enqueue("q", "fee-" + index, "k");
+        environment.advance(0);
+
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "charge", "k")));
+        producer.resumeOrderingKey("q", "k");
         enqueue("q", "charge", "k");
         takeEnqueue("charge");
     }

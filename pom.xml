@@ -24,6 +24,7 @@
     <module>core</module>
     <module>broker</module>
     <module>client</module>
+    <module>simulation</module>
     <module>verification</module>
     <module>cli</module>
   </modules>
@@ -62,6 +63,7 @@
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-core</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-client</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-verification</artifactId><version>${project.version}</version></dependency>
     </dependencies>
   </dependencyManagement>

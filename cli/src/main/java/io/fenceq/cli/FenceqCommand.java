@@ -21,7 +21,8 @@ import picocli.CommandLine.ScopeType;
             BrokerCommand.class,
             StoreCommand.class,
             BenchCommand.class,
-            ChaosCommand.class
+            ChaosCommand.class,
+            SimulateCommand.class
         })
 public final class FenceqCommand {
     /** Starts the one line that explains why a command failed. */

@@ -40,6 +40,8 @@ class ModuleDependencyTest {
                 .definedBy("io.fenceq.client..")
                 .layer("verification")
                 .definedBy("io.fenceq.verification..")
+                .layer("simulation")
+                .definedBy("io.fenceq.simulation..")
                 .layer("cli")
                 .definedBy("io.fenceq.cli..")
                 .whereLayer("protocol")
@@ -58,6 +60,8 @@ class ModuleDependencyTest {
                 .mayOnlyAccessLayers("protocol")
                 .whereLayer("verification")
                 .mayOnlyAccessLayers("client", "protocol")
+                .whereLayer("simulation")
+                .mayOnlyAccessLayers("core", "client", "protocol", "store-api")
                 .whereLayer("cli")
                 .mayNotBeAccessedByAnyLayer()
                 .check(CLASSES);

@@ -1,0 +1,166 @@
+package io.fenceq.simulation.check;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.client.AttemptId;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.simulation.runtime.Scheduler;
+import io.fenceq.simulation.runtime.SimulatedStore;
+import io.fenceq.store.WriteOperation;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs every invariant on each commit, and on each request, response and hand-out at a broker's edge. */
+public final class Checkers {
+    private final Scheduler scheduler;
+    private final CommittedState state;
+    private final List<Invariant> invariants;
+    private final Map<ErrorCode, Integer> enqueueErrorCounts = new EnumMap<>(ErrorCode.class);
+
+    public Checkers(Scheduler scheduler, SimulatedStore store) {
+        this.scheduler = scheduler;
+        state = new CommittedState(store.getState(), store.getLayout().getShardCount());
+        // ConsistentRows reads the bodies for DurableEnqueue, which checks that a hand-out's task exists for the
+        // others.
+        invariants = List.of(
+                new ConsistentRows(),
+                new DurableEnqueue(state),
+                new PerKeyOrder(state),
+                new NoSkippedTask(state),
+                new FencedAttempts(state),
+                new TruthfulResponses(state),
+                new OperatorControls(state));
+        store.setCommitListener(this::checkCommit);
+    }
+
+    public CommittedState getState() {
+        return state;
+    }
+
+    /** Returns how many enqueues brokers have answered with each error. */
+    public Map<ErrorCode, Integer> getEnqueueErrorCounts() {
+        return enqueueErrorCounts;
+    }
+
+    private void checkCommit(WriteOperation.Commit commit) {
+        AppliedCommit applied = state.applyCommit(commit);
+        if (commit.mutations().getEncoded().length == 0) return;
+        for (AppliedCommit.TaskChange change : applied.changes())
+            scheduler.trace(() -> "store committed " + change.task());
+        for (Invariant invariant : invariants) invariant.checkCommit(applied);
+    }
+
+    /** Call when a broker receives {@code request}, and call the result when it responds. */
+    public Consumer<Response> observeRequest(String clientName, Request request) {
+        List<EnqueueTaskRequest> enqueues = CommittedState.getEnqueues(request);
+        enqueues.forEach(state::recordEnqueue);
+        List<Consumer<Response>> checks = invariants.stream()
+                .map(invariant -> invariant.observeRequest(request))
+                .toList();
+        return response -> {
+            for (Consumer<Response> check : checks) check.accept(response);
+            for (LeasedTask task : response.getLeaseTasks().getTasksList()) checkHandOut(clientName, task, false);
+            if (response.getExtendLease().hasTask())
+                checkHandOut(clientName, response.getExtendLease().getTask(), false);
+            for (int index = 0; index < enqueues.size(); index++) {
+                EnqueueResult result = DurableEnqueue.getResult(response, index);
+                if (result.hasProblem())
+                    enqueueErrorCounts.merge(result.getProblem().getCode(), 1, Integer::sum);
+            }
+        };
+    }
+
+    /** Puts the checks between a client's connection and {@code acceptor}, the broker. */
+    public LinkListener<ClientFrame> observeStream(
+            String clientName,
+            Link<ServerFrame> link,
+            Function<Link<ServerFrame>, LinkListener<ClientFrame>> acceptor) {
+        var stream = new ObservedStream(clientName, link);
+        LinkListener<ClientFrame> broker = acceptor.apply(stream);
+        return new LinkListener<>() {
+            @Override
+            public void onFrame(ClientFrame frame) {
+                stream.observeClientFrame(frame);
+                broker.onFrame(frame);
+            }
+
+            @Override
+            public void onClosed() {
+                stream.isClosed = true;
+                broker.onClosed();
+            }
+        };
+    }
+
+    private void checkHandOut(String clientName, LeasedTask task, boolean isPush) {
+        for (Invariant invariant : invariants) invariant.checkHandOut(clientName, task, isPush);
+    }
+
+    /** Also checks the rules of a stream. */
+    private final class ObservedStream implements Link<ServerFrame> {
+        private final String clientName;
+        private final Link<ServerFrame> link;
+        private final Map<Long, Consumer<Response>> checksByRequestId = new HashMap<>();
+        private final Set<AttemptId> claimedAttempts = new HashSet<>();
+        private long credits;
+        private boolean isUnsubscribed;
+        private boolean isClosed;
+
+        ObservedStream(String clientName, Link<ServerFrame> link) {
+            this.clientName = clientName;
+            this.link = link;
+        }
+
+        void observeClientFrame(ClientFrame frame) {
+            credits += frame.getCredits();
+            for (Request request : frame.getRequestsList())
+                checksByRequestId.put(request.getId(), observeRequest(clientName, request));
+        }
+
+        @Override
+        public void send(ServerFrame frame) {
+            if (isClosed) return;
+            checkInvariant(!frame.hasProblem(), "the stream of %s was refused: %s", clientName, frame.getProblem());
+            for (LeasedTask task : frame.getTasksList()) {
+                checkInvariant(--credits >= 0 && !isUnsubscribed, "%s got a task without a credit", clientName);
+                checkInvariant(
+                        !claimedAttempts.contains(AttemptId.of(task)),
+                        "%s was pushed after its claim",
+                        AttemptId.of(task));
+                checkHandOut(clientName, task, true);
+            }
+            for (Response response : frame.getResponsesList()) {
+                Consumer<Response> check = checksByRequestId.remove(response.getId());
+                checkInvariant(
+                        check != null, "%s got a response that answers no open request: %s", clientName, response);
+                requireNonNull(check).accept(response);
+                if (response.getExtendLease().hasTask())
+                    claimedAttempts.add(AttemptId.of(response.getExtendLease().getTask()));
+            }
+            isUnsubscribed |= frame.getUnsubscribed();
+            link.send(frame);
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            link.close();
+        }
+    }
+}

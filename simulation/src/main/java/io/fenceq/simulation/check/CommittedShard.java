@@ -1,0 +1,40 @@
+package io.fenceq.simulation.check;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.KeyRecord;
+import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.core.proto.QueueDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The rows of one shard, decoded. */
+final class CommittedShard {
+    record QueuePartition(QueueDescriptor queue, PartitionRecord record) {}
+
+    final int id;
+    final List<CommittedTask> tasks = new ArrayList<>();
+    final Map<Long, CommittedTask> tasksById = new HashMap<>();
+    final Map<ByteString, CommittedTask> tasksByRow = new HashMap<>();
+
+    /** The tasks that are unfinished or dead-lettered. */
+    final Set<CommittedTask> liveTasks = new LinkedHashSet<>();
+
+    final Map<Long, QueuePartition> partitionsByQueueId = new TreeMap<>();
+    final Map<ByteString, KeyRecord> keysByRow = new LinkedHashMap<>();
+
+    /** The body, state, timer and successor rows. */
+    final Map<ByteString, ByteString> derivedRows = new LinkedHashMap<>();
+
+    long maxTaskId;
+    long timeMillis;
+
+    CommittedShard(int id) {
+        this.id = id;
+    }
+}

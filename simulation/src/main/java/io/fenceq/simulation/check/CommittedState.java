@@ -1,0 +1,250 @@
+package io.fenceq.simulation.check;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.fenceq.core.proto.KeyRecord;
+import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.RowKeys;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.InMemoryState;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the store has committed, decoded from the mutations of each commit. */
+public final class CommittedState {
+    final List<CommittedShard> shards;
+    final Map<String, QueueDescriptor> queuesByName = new TreeMap<>();
+
+    /** Every queue that ever existed, with its first descriptor. */
+    final Map<Long, QueueDescriptor> queuesById = new TreeMap<>();
+
+    /** The enqueues that brokers have received. A simulation uses each task key with one queue name and ordering key. */
+    private final Map<String, EnqueueTaskRequest> requestsByTaskKey = new LinkedHashMap<>();
+
+    private final Map<String, List<CommittedTask>> tasksByTaskKey = new HashMap<>();
+    private final RowKeys rowKeys = new RowKeys();
+    private final InMemoryState store;
+
+    CommittedState(InMemoryState store, int shardCount) {
+        this.store = store;
+        this.shards =
+                IntStream.range(0, shardCount).mapToObj(CommittedShard::new).toList();
+    }
+
+    /** Returns the tasks that have had {@code taskKey}, oldest first. */
+    public List<CommittedTask> getTasks(String taskKey) {
+        return tasksByTaskKey.getOrDefault(taskKey, List.of());
+    }
+
+    /** Returns the tasks that are unfinished or dead-lettered. */
+    public List<CommittedTask> getLiveTasks() {
+        return shards.stream().flatMap(shard -> shard.liveTasks.stream()).toList();
+    }
+
+    public boolean isDrained() {
+        for (CommittedShard shard : shards) {
+            if (!shard.liveTasks.isEmpty()) return false;
+        }
+        return true;
+    }
+
+    public List<QueueDescriptor> getQueues() {
+        return List.copyOf(queuesByName.values());
+    }
+
+    /** Returns whether a change of {@code queue} has reached the catalog but not every partition. */
+    public boolean hasOutdatedPartition(QueueDescriptor queue) {
+        return shards.stream()
+                .map(shard -> shard.partitionsByQueueId.get(queue.getQueueId()))
+                .anyMatch(partition -> partition != null && partition.queue().getVersion() < queue.getVersion());
+    }
+
+    public int countTasks() {
+        return tasksByTaskKey.size();
+    }
+
+    @Nullable
+    CommittedTask findTask(String taskKey, long taskId) {
+        return getTasks(taskKey).stream()
+                .filter(task -> task.taskIds.contains(taskId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    long getTenureEpoch(int shard) {
+        return store.getLease(shard).tenureEpoch();
+    }
+
+    boolean hasQueue(QueueDescriptor queue) {
+        QueueDescriptor current = queuesByName.get(queue.getName());
+        return current != null && current.getQueueId() == queue.getQueueId();
+    }
+
+    CommittedShard getShard(QueueDescriptor queue, int partition) {
+        return shards.get((queue.getGroup().getFirstShard() + partition) % shards.size());
+    }
+
+    void recordEnqueue(EnqueueTaskRequest request) {
+        requestsByTaskKey.putIfAbsent(request.getTaskKey(), request);
+    }
+
+    static List<EnqueueTaskRequest> getEnqueues(Request request) {
+        return request.hasEnqueueTask()
+                ? List.of(request.getEnqueueTask())
+                : request.getEnqueueTasks().getTasksList();
+    }
+
+    AppliedCommit applyCommit(WriteOperation.Commit commit) {
+        CommittedShard shard = shards.get(commit.shard());
+        var applied = new AppliedCommit(
+                shard,
+                store.getLease(shard.id),
+                new ArrayList<>(),
+                shard.maxTaskId,
+                new TreeMap<>(shard.partitionsByQueueId));
+        commit.mutations().forEach(new Mutations.Visitor() {
+            @Override
+            public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                if (key[0] == RowKeys.TASK) {
+                    applied.changes()
+                            .add(putTask(
+                                    shard,
+                                    ByteString.copyFrom(key),
+                                    parse(TaskRecord.parser(), value),
+                                    expiresAtMillis));
+                } else {
+                    checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a row of table %s expires", key[0]);
+                    putRow(shard, key, value);
+                }
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                deleteRow(shard, key);
+            }
+        });
+        shard.timeMillis = applied.lease().shardTimeMillis();
+        return applied;
+    }
+
+    private void putRow(CommittedShard shard, byte[] key, byte[] value) {
+        switch (key[0]) {
+            case RowKeys.FORMAT, RowKeys.CATALOG, RowKeys.GROUP_NAME, RowKeys.TOMBSTONE -> {}
+            case RowKeys.KEY -> shard.keysByRow.put(ByteString.copyFrom(key), parse(KeyRecord.parser(), value));
+            case RowKeys.QUEUE_NAME -> {
+                QueueDescriptor queue = parse(QueueDescriptor.parser(), value);
+                queuesByName.put(queue.getName(), queue);
+                QueueDescriptor first = queuesById.computeIfAbsent(queue.getQueueId(), id -> queue);
+                checkInvariant(
+                        first.getName().equals(queue.getName())
+                                && first.getGroup().equals(queue.getGroup()),
+                        "the routing fields of queueId=%s changed",
+                        queue.getQueueId());
+            }
+            case RowKeys.PARTITION -> {
+                long queueId = ByteBuffer.wrap(key).getLong(1);
+                var previous = shard.partitionsByQueueId.getOrDefault(
+                        queueId,
+                        new CommittedShard.QueuePartition(
+                                QueueDescriptor.getDefaultInstance(), PartitionRecord.getDefaultInstance()));
+                shard.partitionsByQueueId.put(
+                        queueId,
+                        key[key.length - 1] == 0
+                                ? new CommittedShard.QueuePartition(
+                                        parse(QueueDescriptor.parser(), value), previous.record())
+                                : new CommittedShard.QueuePartition(
+                                        previous.queue(), parse(PartitionRecord.parser(), value)));
+            }
+            default -> shard.derivedRows.put(ByteString.copyFrom(key), ByteString.copyFrom(value));
+        }
+    }
+
+    private void deleteRow(CommittedShard shard, byte[] key) {
+        checkInvariant(key[0] != RowKeys.TASK && key[0] != RowKeys.TOMBSTONE, "a row of table %s was deleted", key[0]);
+        switch (key[0]) {
+            case RowKeys.KEY -> shard.keysByRow.remove(ByteString.copyFrom(key));
+            case RowKeys.QUEUE_NAME -> queuesByName.remove(new String(key, 1, key.length - 1, StandardCharsets.UTF_8));
+            case RowKeys.PARTITION ->
+                shard.partitionsByQueueId.remove(ByteBuffer.wrap(key).getLong(1));
+            default -> shard.derivedRows.remove(ByteString.copyFrom(key));
+        }
+    }
+
+    private AppliedCommit.TaskChange putTask(
+            CommittedShard shard, ByteString row, TaskRecord record, long expiresAtMillis) {
+        CommittedTask previous = shard.tasksByRow.get(row);
+        boolean isNew = previous == null
+                || (previous.record.getTaskId() != record.getTaskId() && !isRedriven(previous, record));
+        CommittedTask task = isNew ? createTask(shard, row, record) : requireNonNull(previous);
+        var change = new AppliedCommit.TaskChange(task, task.record, isNew ? previous : null);
+        task.record = record;
+        task.expiresAtMillis = expiresAtMillis;
+        if (change.hasNewId()) {
+            task.taskIds.add(record.getTaskId());
+            checkInvariant(shard.tasksById.put(record.getTaskId(), task) == null, "the ID of %s was reused", task);
+            shard.maxTaskId = Math.max(shard.maxTaskId, record.getTaskId());
+        }
+        if (!CommittedTask.isRetired(record)) {
+            shard.liveTasks.add(task);
+        } else if (!CommittedTask.isRetired(change.before())) {
+            shard.liveTasks.remove(task);
+            task.retiredAfterMillis = shard.timeMillis;
+        }
+        return change;
+    }
+
+    private static boolean isRedriven(CommittedTask previous, TaskRecord record) {
+        return !CommittedTask.isRetired(previous.record)
+                && record.getHistoryList().stream().anyMatch(event -> event.getType() == TaskEvent.Type.REDRIVEN);
+    }
+
+    private CommittedTask createTask(CommittedShard shard, ByteString row, TaskRecord record) {
+        // The record of a task that ended in its first commit names neither its queue nor its task key.
+        Collection<String> taskKeys =
+                CommittedTask.isRetired(record) ? requestsByTaskKey.keySet() : List.of(record.getTaskKey());
+        CommittedTask task = null;
+        for (String taskKey : taskKeys) {
+            EnqueueTaskRequest request = requestsByTaskKey.get(taskKey);
+            for (QueueDescriptor queue : queuesById.values()) {
+                if (request != null
+                        && queue.getName().equals(request.getQueue())
+                        && rowKeys.forTask(queue.getQueueId(), taskKey).equals(row)) {
+                    task = new CommittedTask(shard, row, queue, request);
+                }
+            }
+        }
+        checkInvariant(task != null, "nobody enqueued the task in shard=%s: %s", shard.id, record);
+        shard.tasksByRow.put(row, requireNonNull(task));
+        shard.tasks.add(task);
+        tasksByTaskKey.computeIfAbsent(task.taskKey, key -> new ArrayList<>(1)).add(task);
+        return task;
+    }
+
+    static <M> M parse(Parser<M> parser, byte[] value) {
+        try {
+            return parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.fenceq.simulation.check;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.KeyRecord;
+import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.core.proto.TaskBody;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.RowKeys;
+import io.fenceq.protocol.v1.TaskState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** After every commit, a shard's body, index, ordering key and partition rows are exactly what its task rows imply. */
+final class ConsistentRows implements Invariant {
+    @Override
+    public void checkCommit(AppliedCommit commit) {
+        CommittedShard shard = commit.shard();
+        int derivedRowCount = 0;
+        Map<ByteString, List<CommittedTask>> tasksByKeyRow = new LinkedHashMap<>();
+        for (CommittedTask task : shard.liveTasks) {
+            derivedRowCount += checkDerivedRows(task);
+            if (task.key != null && task.isUnfinished()) {
+                tasksByKeyRow
+                        .computeIfAbsent(task.record.getKeyRow(), row -> new ArrayList<>())
+                        .add(task);
+            }
+        }
+        checkInvariant(
+                derivedRowCount == shard.derivedRows.size(),
+                "shard=%s has %s body and index rows, expected %s",
+                shard.id,
+                shard.derivedRows.size(),
+                derivedRowCount);
+        tasksByKeyRow.forEach((row, tasks) -> checkKeyRow(shard.keysByRow.get(row), tasks));
+        shard.keysByRow.forEach((row, key) -> checkInvariant(
+                tasksByKeyRow.containsKey(row)
+                        || key.equals(KeyRecord.newBuilder().setIsPaused(true).build()),
+                "shard=%s has the row of an ordering key without tasks: %s",
+                shard.id,
+                key));
+        shard.partitionsByQueueId.forEach((queueId, partition) -> checkCounts(shard, queueId, partition.record()));
+    }
+
+    /** Returns the number of rows that {@code task} needs. */
+    private static int checkDerivedRows(CommittedTask task) {
+        TaskRecord record = task.record;
+        byte bodyTable = record.getState() == TaskState.DEAD_LETTERED ? RowKeys.DEAD_LETTER_BODY : RowKeys.BODY;
+        ByteString bodyValue =
+                task.shard.derivedRows.get(createKey(bodyTable, record.getQueueId(), record.getTaskId()));
+        checkInvariant(bodyValue != null, "%s has no body row", task);
+        if (task.body == null)
+            task.body = CommittedState.parse(
+                    TaskBody.parser(), requireNonNull(bodyValue).toByteArray());
+        checkInvariant(task.body.toByteString().equals(bodyValue), "the body of %s changed", task);
+
+        List<ByteString> indexKeys = new ArrayList<>(2);
+        indexKeys.add(createKey(RowKeys.STATE_INDEX + record.getStateValue(), record.getQueueId(), record.getTaskId()));
+        if (record.getState() == TaskState.DELAYED) {
+            indexKeys.add(createKey(RowKeys.TIMER, record.getDeadlineMillis(), record.getTaskId()));
+        }
+        if (record.getIsSuccessor()) {
+            ByteBuffer key = ByteBuffer.allocate(9 + record.getKeyRow().size()).put(RowKeys.SUCCESSOR);
+            record.getKeyRow().copyTo(key);
+            indexKeys.add(ByteString.copyFrom(key.putLong(record.getTaskId()).array()));
+        }
+        for (ByteString key : indexKeys) {
+            checkInvariant(task.shard.derivedRows.containsKey(key), "%s has no row in table %s", task, key.byteAt(0));
+        }
+        return 1 + indexKeys.size();
+    }
+
+    private static void checkKeyRow(@Nullable KeyRecord key, List<CommittedTask> tasks) {
+        tasks.sort(Comparator.comparingLong(task -> task.record.getTaskId()));
+        CommittedTask first = tasks.get(0);
+        checkInvariant(
+                key != null
+                        && key.getCurrentTaskId() == first.record.getTaskId()
+                        && key.getCurrentTaskRow().equals(first.row)
+                        && key.getSuccessorCount() == tasks.size() - 1,
+                "the key of %s has the row %s",
+                tasks,
+                key);
+        TaskState excludedState = requireNonNull(key).getIsPaused() ? TaskState.READY : TaskState.WAITING;
+        checkInvariant(
+                first.record.getState() != excludedState, "%s is current with isPaused=%s", first, key.getIsPaused());
+        for (CommittedTask task : tasks) {
+            checkInvariant(task.record.getIsSuccessor() != task.equals(first), "%s has a wrong isSuccessor", task);
+        }
+    }
+
+    private static void checkCounts(CommittedShard shard, long queueId, PartitionRecord partition) {
+        long[] expectedCounts = new long[partition.getTaskCountsCount()];
+        for (CommittedTask task : shard.tasks) {
+            if (task.queue.getQueueId() == queueId) expectedCounts[task.record.getStateValue()]++;
+        }
+        for (int state = 0; state < expectedCounts.length; state++) {
+            checkInvariant(
+                    expectedCounts[state] == partition.getTaskCounts(state),
+                    "queueId=%s in shard=%s counts %s tasks in state %s, expected %s",
+                    queueId,
+                    shard.id,
+                    partition.getTaskCounts(state),
+                    TaskState.forNumber(state),
+                    expectedCounts[state]);
+        }
+    }
+
+    private static ByteString createKey(int table, long first, long second) {
+        return ByteString.copyFrom(ByteBuffer.allocate(17)
+                .put((byte) table)
+                .putLong(first)
+                .putLong(second)
+                .array());
+    }
+}

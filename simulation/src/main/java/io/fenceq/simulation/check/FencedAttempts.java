@@ -1,0 +1,161 @@
+package io.fenceq.simulation.check;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.common.Receipt;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * G4: an attempt is committed before its hand-out and has one holder; attempt numbers only increase; only the latest
+ * attempt, with a receipt of the current tenure, reports an outcome; and a lease never ends early.
+ */
+final class FencedAttempts implements Invariant {
+    private record AttemptId(int shard, long taskId, int attempt) {}
+
+    private record Report(AttemptId attempt, long tenureEpoch, TaskRecord.Outcome outcome) {}
+
+    private final CommittedState state;
+    private final Map<AttemptId, String> holdersByAttempt = new HashMap<>();
+    private final Set<AttemptId> pushedAttempts = new HashSet<>();
+    private final Set<Report> receivedReports = new HashSet<>();
+
+    FencedAttempts(CommittedState state) {
+        this.state = state;
+    }
+
+    @Override
+    public void checkCommit(AppliedCommit commit) {
+        for (AppliedCommit.TaskChange change : commit.changes()) {
+            CommittedTask task = change.task();
+            TaskRecord before = change.before();
+            checkInvariant(
+                    task.record.getAttempt() >= before.getAttempt(), "%s had attempt=%s", task, before.getAttempt());
+            if (change.hasEntered(TaskState.COMPLETED)) {
+                checkInvariant(
+                        isReported(commit, task.record, TaskRecord.Outcome.COMPLETED),
+                        "%s completed without a receipt of its latest attempt and the current tenure",
+                        task);
+                checkInvariant(
+                        before.getOutcome() == TaskRecord.Outcome.OPEN,
+                        "%s completed after outcome=%s",
+                        task,
+                        before.getOutcome());
+            } else if (before.getState() == TaskState.LEASED
+                    && (change.hasNewAttempt() || task.record.getState() != TaskState.LEASED)) {
+                // A gateway releases an attempt that no client has seen.
+                boolean isHeld = holdersByAttempt.containsKey(getAttemptId(task.shard, before));
+                checkInvariant(
+                        !isHeld
+                                || before.getDeadlineMillis() <= task.shard.timeMillis
+                                || isReported(commit, before, TaskRecord.Outcome.FAILED)
+                                || isReported(commit, before, TaskRecord.Outcome.RELEASED),
+                        "the lease of attempt=%s of %s ended before its deadline",
+                        before.getAttempt(),
+                        task);
+            }
+            checkInvariant(
+                    change.hasNewAttempt()
+                            || task.record.getOutcome() != TaskRecord.Outcome.OPEN
+                            || before.getOutcome() == TaskRecord.Outcome.OPEN,
+                    "%s was reopened after outcome=%s",
+                    task,
+                    before.getOutcome());
+        }
+    }
+
+    private boolean isReported(AppliedCommit commit, TaskRecord record, TaskRecord.Outcome outcome) {
+        return receivedReports.contains(
+                new Report(getAttemptId(commit.shard(), record), commit.lease().tenureEpoch(), outcome));
+    }
+
+    private static AttemptId getAttemptId(CommittedShard shard, TaskRecord record) {
+        return new AttemptId(shard.id, record.getTaskId(), record.getAttempt());
+    }
+
+    @Override
+    public void checkHandOut(String clientName, LeasedTask handOut, boolean isPush) {
+        CommittedTask task = requireNonNull(state.findTask(handOut.getTaskKey(), handOut.getTaskId()));
+        var id = new AttemptId(task.shard.id, handOut.getTaskId(), handOut.getAttempt());
+        checkInvariant(
+                handOut.getAttempt() >= 1 && handOut.getAttempt() <= task.record.getAttempt(),
+                "attempt=%s of %s was handed out before its commit",
+                handOut.getAttempt(),
+                task);
+        checkInvariant(
+                holdersByAttempt.computeIfAbsent(id, unused -> clientName).equals(clientName),
+                "%s went to two clients",
+                id);
+        checkInvariant(!isPush || pushedAttempts.add(id), "%s was pushed twice", id);
+    }
+
+    @Override
+    public Consumer<Response> observeRequest(Request request) {
+        TaskRecord.Outcome outcome = switch (request.getOperationCase()) {
+            case COMPLETE_TASK -> TaskRecord.Outcome.COMPLETED;
+            case FAIL_TASK -> TaskRecord.Outcome.FAILED;
+            case RELEASE_TASK -> TaskRecord.Outcome.RELEASED;
+            case EXTEND_LEASE -> TaskRecord.Outcome.OPEN;
+            default -> null;
+        };
+        if (outcome == null) return ANY_RESPONSE;
+        Receipt receipt = requireNonNull(Receipt.parse(Receipt.getText(request)));
+        var report = new Report(
+                new AttemptId(receipt.shard(), receipt.taskId(), receipt.attempt()), receipt.tenureEpoch(), outcome);
+        receivedReports.add(report);
+        CommittedTask task = state.shards.get(receipt.shard()).tasksById.get(receipt.taskId());
+        checkInvariant(task != null, "a client got a receipt of %s before its commit", report.attempt());
+        TaskRecord before = requireNonNull(task).record;
+        return response -> {
+            if (response.hasProblem()) {
+                checkRejection(report, task, response.getProblem().getCode());
+            } else {
+                checkAcceptance(report, task, before);
+            }
+        };
+    }
+
+    private static void checkAcceptance(Report report, CommittedTask task, TaskRecord before) {
+        checkInvariant(
+                getAttemptId(task.shard, before).equals(report.attempt())
+                        && (before.getOutcome() == TaskRecord.Outcome.OPEN || before.getOutcome() == report.outcome()),
+                "the stale %s was accepted for %s",
+                report,
+                task);
+        boolean isLatest = getAttemptId(task.shard, task.record).equals(report.attempt());
+        boolean isCommitted = switch (report.outcome()) {
+            case COMPLETED -> isLatest && task.record.getState() == TaskState.COMPLETED;
+            case FAILED, RELEASED -> !isLatest || task.record.getOutcome() == report.outcome();
+            default -> true;
+        };
+        checkInvariant(isCommitted, "%s was confirmed before its commit: %s", report, task);
+    }
+
+    private void checkRejection(Report report, CommittedTask task, ErrorCode code) {
+        boolean isLatest = getAttemptId(task.shard, task.record).equals(report.attempt());
+        boolean isValid = isLatest
+                && (task.record.getOutcome() == TaskRecord.Outcome.OPEN
+                        || (report.outcome() == TaskRecord.Outcome.COMPLETED
+                                && task.record.getOutcome() == TaskRecord.Outcome.COMPLETED));
+        boolean isJustified = switch (code) {
+            case STALE_ATTEMPT -> !isValid || task.isExpired();
+            case STALE_EPOCH ->
+                report.outcome() != TaskRecord.Outcome.OPEN
+                        && report.tenureEpoch() < state.getTenureEpoch(task.shard.id);
+            case TASK_NOT_FOUND -> task.isExpired();
+            default ->
+                code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN || code == ErrorCode.OVERLOADED;
+        };
+        checkInvariant(isJustified, "%s was rejected with %s: %s", report, code, task);
+    }
+}

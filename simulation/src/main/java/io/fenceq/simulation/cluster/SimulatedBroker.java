@@ -1,0 +1,131 @@
+package io.fenceq.simulation.cluster;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+
+import io.fenceq.core.BrokerCore;
+import io.fenceq.core.BrokerOptions;
+import io.fenceq.core.Clock;
+import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.simulation.check.Checkers;
+import io.fenceq.simulation.runtime.Network;
+import io.fenceq.simulation.runtime.Node;
+import io.fenceq.simulation.runtime.Scheduler;
+import io.fenceq.store.Member;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One run of one broker process: the production core, flushed as its event loop would. */
+public final class SimulatedBroker {
+    /** The share of events after which more input arrives before the flush, as in a busy event loop. */
+    private static final double DEFERRED_FLUSH_RATE = 0.3;
+
+    private static final long MAX_FLUSH_DELAY_NANOS = 300_000;
+
+    private final Scheduler scheduler;
+    private final Checkers checkers;
+    private final Node node;
+    private final BrokerCore core;
+    private long wakeUpNanos = Long.MAX_VALUE;
+    private boolean isFlushDeferred;
+    private boolean isDraining;
+
+    SimulatedBroker(SimulatedCluster cluster, String name, BrokerOptions options) {
+        this.scheduler = cluster.getScheduler();
+        this.checkers = cluster.getCheckers();
+        Node brokerNode = new Node(scheduler, name);
+        this.node = brokerNode;
+        var clock = new Clock() {
+            @Override
+            public long getNanos() {
+                return brokerNode.getMonotonicNanos();
+            }
+
+            @Override
+            public long getWallMillis() {
+                return brokerNode.getWallClockMillis();
+            }
+        };
+        this.core = new BrokerCore(
+                new Member(name, scheduler.getRandom().nextLong(), name, name, false),
+                options,
+                clock,
+                scheduler.getRandom().split(),
+                cluster.getStore().connect(node),
+                (member, listener) -> cluster.getNetwork()
+                        .connect(
+                                brokerNode,
+                                member.name(),
+                                () -> cluster.getBroker(member.name()).getPeerServer(),
+                                listener));
+        node.setAfterEvent(this::finishEvent);
+        node.schedule(0, () -> {});
+    }
+
+    public Node getNode() {
+        return node;
+    }
+
+    public BrokerCore getCore() {
+        return core;
+    }
+
+    /** Drains the broker, which exits when it has drained. */
+    public void stopGracefully() {
+        node.run(() -> {
+            if (!isDraining) core.startDraining();
+            isDraining = true;
+        });
+    }
+
+    public boolean isSettled() {
+        return node.isRunning() && !isDraining && core.getStatus().isSettled();
+    }
+
+    /** Sends one try of {@code request}, like a unary call that has no network delay. */
+    public CompletableFuture<Response> submit(String clientName, Request request) {
+        var result = new CompletableFuture<Response>();
+        node.run(() -> {
+            scheduler.trace(() -> node.getName() + " <- " + clientName + " " + Network.formatMessage(request));
+            Consumer<Response> check = checkers.observeRequest(clientName, request);
+            core.submit(request, response -> {
+                scheduler.trace(() -> node.getName() + " -> " + clientName + " " + Network.formatMessage(response));
+                check.accept(response);
+                checkInvariant(result.complete(response), "%s was answered twice", request);
+            });
+        });
+        return result;
+    }
+
+    Network.Server<ClientFrame, ServerFrame> getClientServer() {
+        return new Network.Server<>(
+                node, (clientName, link) -> checkers.observeStream(clientName, link, core::acceptClient));
+    }
+
+    private Network.Server<GatewayFrame, OwnerFrame> getPeerServer() {
+        return new Network.Server<>(node, (clientName, link) -> core.acceptPeer(link));
+    }
+
+    private void finishEvent() {
+        if (isFlushDeferred) return;
+        if (scheduler.drawChance(DEFERRED_FLUSH_RATE)) {
+            isFlushDeferred = true;
+            node.schedule(scheduler.getRandom().nextLong(MAX_FLUSH_DELAY_NANOS), () -> isFlushDeferred = false);
+            return;
+        }
+        long deadlineNanos = core.flush();
+        if (isDraining && core.isDrained()) {
+            scheduler.trace(() -> node.getName() + " has drained");
+            node.kill();
+        } else if (deadlineNanos < wakeUpNanos) {
+            wakeUpNanos = deadlineNanos;
+            node.schedule(Math.max(1, deadlineNanos - node.getMonotonicNanos()), () -> {
+                if (wakeUpNanos == deadlineNanos) wakeUpNanos = Long.MAX_VALUE;
+            });
+        }
+    }
+}

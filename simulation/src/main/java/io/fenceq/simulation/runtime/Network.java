@@ -1,0 +1,199 @@
+package io.fenceq.simulation.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connections that behave like TCP: each direction delivers a prefix of its frames in order, and a partition delays
+ * them until it heals. Partitions are one-way, between node names.
+ */
+public final class Network {
+    /** Accepts a connection from the node {@code clientName}, and returns the receiver of its frames. */
+    public interface Acceptor<I, O> {
+        LinkListener<I> accept(String clientName, Link<O> link);
+    }
+
+    /** A listening socket. */
+    public record Server<I, O>(Node node, Acceptor<I, O> acceptor) {}
+
+    private record Route(String from, String to) {}
+
+    private static final long MIN_LATENCY_NANOS = 20_000;
+    private static final long RETRANSMISSION_NANOS = 200 * Scheduler.MILLI;
+
+    private final Scheduler scheduler;
+    private final Map<Route, Integer> blockCountsByRoute = new HashMap<>();
+    private final List<Endpoint<?, ?>> clientEndpoints = new ArrayList<>();
+    private long maxLatencyNanos = Scheduler.MILLI / 2;
+    private double stallRate;
+
+    public Network(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    public void setMaxLatencyNanos(long maxLatencyNanos) {
+        this.maxLatencyNanos = maxLatencyNanos;
+    }
+
+    /** Sets the fraction of frames that stall their direction of a connection, for up to 2 s. */
+    public void setStallRate(double stallRate) {
+        this.stallRate = stallRate;
+    }
+
+    public void block(String from, String to) {
+        blockCountsByRoute.merge(new Route(from, to), 1, Integer::sum);
+    }
+
+    public void unblock(String from, String to) {
+        blockCountsByRoute.computeIfPresent(new Route(from, to), (route, count) -> count == 1 ? null : count - 1);
+    }
+
+    public static String formatMessage(Message message) {
+        return TextFormat.printer().emittingSingleLine(true).printToString(message);
+    }
+
+    boolean isBlocked(String from, String to) {
+        return !blockCountsByRoute.isEmpty() && blockCountsByRoute.containsKey(new Route(from, to));
+    }
+
+    long drawLatencyNanos() {
+        return scheduler.drawChance(stallRate)
+                ? scheduler.drawNanos(5 * Scheduler.MILLI, 2 * Scheduler.SECOND)
+                : scheduler.getRandom().nextLong(MIN_LATENCY_NANOS, maxLatencyNanos);
+    }
+
+    /** Breaks a random connection and loses its frames in flight. Each side notices at a different time. */
+    public void resetRandomConnection() {
+        clientEndpoints.removeIf(endpoint -> endpoint.isClosed || !endpoint.node.isAlive());
+        if (clientEndpoints.isEmpty()) return;
+        Endpoint<?, ?> endpoint = scheduler.drawElement(clientEndpoints);
+        endpoint.reset();
+        if (endpoint.peer != null) endpoint.peer.reset();
+    }
+
+    /**
+     * Connects {@code client} to the node {@code serverName}.
+     *
+     * @param listeningServer returns that node's current or last process
+     */
+    public <I extends Message, O extends Message> Link<I> connect(
+            Node client, String serverName, Supplier<Server<I, O>> listeningServer, LinkListener<O> listener) {
+        var endpoint = new Endpoint<I, O>(client, serverName);
+        endpoint.listener = listener;
+        clientEndpoints.add(endpoint);
+        endpoint.transmit(() -> {
+            Server<I, O> server = listeningServer.get();
+            if (!server.node().isAlive()) {
+                endpoint.reset();
+                return;
+            }
+            var accepted = new Endpoint<O, I>(server.node(), client.getName());
+            accepted.peer = endpoint;
+            endpoint.peer = accepted;
+            server.node().run(() -> accepted.listener = server.acceptor().accept(client.getName(), accepted));
+        });
+        return endpoint;
+    }
+
+    /** One side of a connection, which sends frames of type S and receives those of type R. */
+    private final class Endpoint<S extends Message, R extends Message> implements Link<S> {
+        final Node node;
+        final String peerName;
+        final ArrayDeque<Runnable> packets = new ArrayDeque<>();
+
+        @Nullable
+        Endpoint<R, S> peer;
+
+        @Nullable
+        LinkListener<R> listener;
+
+        boolean isClosed;
+        boolean isReset;
+        long lastArrivalNanos;
+        int stalledPacketCount;
+
+        Endpoint(Node node, String peerName) {
+            this.node = node;
+            this.peerName = peerName;
+            node.addExitListener(this::close);
+        }
+
+        @Override
+        public void send(S frame) {
+            if (isClosed || !node.isAlive()) return;
+            traceFrame("->", frame);
+            transmit(() -> {
+                Endpoint<R, S> receiver = requireNonNull(peer);
+                if (receiver.node.isAlive()) {
+                    receiver.node.run(() -> receiver.receive(frame));
+                } else if (!isBlocked(peerName, node.getName())) {
+                    reset();
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            if (isClosed) return;
+            isClosed = true;
+            transmit(() -> requireNonNull(peer).notifyClosed());
+        }
+
+        void receive(R frame) {
+            if (isClosed) return;
+            traceFrame("<-", frame);
+            requireNonNull(listener).onFrame(frame);
+        }
+
+        void reset() {
+            if (isReset) return;
+            isReset = true;
+            scheduler.schedule(drawLatencyNanos(), this::notifyClosed);
+        }
+
+        void notifyClosed() {
+            node.run(() -> {
+                if (isClosed) return;
+                isClosed = true;
+                scheduler.trace(() -> node.getName() + " <- " + peerName + " closed");
+                requireNonNull(listener).onClosed();
+            });
+        }
+
+        void transmit(Runnable packet) {
+            packets.add(packet);
+            long nowNanos = scheduler.getTimeNanos();
+            lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + drawLatencyNanos());
+            scheduler.schedule(lastArrivalNanos - nowNanos, () -> {
+                if (stalledPacketCount++ == 0) deliverStalledPackets();
+            });
+        }
+
+        void deliverStalledPackets() {
+            if (!isReset && isBlocked(node.getName(), peerName)) {
+                scheduler.schedule(RETRANSMISSION_NANOS, this::deliverStalledPackets);
+                return;
+            }
+            for (; stalledPacketCount > 0; stalledPacketCount--) {
+                Runnable packet = packets.remove();
+                if (!isReset) packet.run();
+            }
+        }
+
+        void traceFrame(String direction, Message frame) {
+            if (frame.equals(frame.getDefaultInstanceForType())) return;
+            scheduler.trace(() -> node.getName() + " " + direction + " " + peerName + " " + formatMessage(frame));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.fenceq.simulation.workload;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+
+import com.google.common.base.Splitter;
+import io.fenceq.client.AttemptId;
+import io.fenceq.client.Task;
+import io.fenceq.simulation.runtime.Node;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Checks what handlers can rely on: an attempt runs once, and an ordering key has one handler that is not cancelled. */
+final class HandlerMonitor {
+    private record Run(Node node, Task task) {}
+
+    private final Set<AttemptId> startedAttempts = new HashSet<>();
+    private final List<Run> runs = new ArrayList<>();
+    private final boolean areClocksAccurate;
+
+    /** A lease excludes other handlers only while the clocks of its worker and its owner run at the same rate. */
+    HandlerMonitor(boolean areClocksAccurate) {
+        this.areClocksAccurate = areClocksAccurate;
+    }
+
+    void recordStart(Node node, Task task) {
+        // A re-created queue can give the same partition number to another shard, with the same task IDs.
+        boolean isTransient = task.queue().equals(QueueSet.TRANSIENT_QUEUE);
+        checkInvariant(startedAttempts.add(task.attemptId()) || isTransient, "%s ran twice", task);
+        for (Run other : runs) {
+            boolean isActive = areClocksAccurate && other.node.isRunning() && !other.task.isCancelled();
+            checkInvariant(
+                    !isActive || !isExclusive(task, other.task), "%s started while %s was running", task, other.task);
+        }
+        runs.add(new Run(node, task));
+    }
+
+    void recordEnd(Node node, Task task) {
+        runs.remove(new Run(node, task));
+    }
+
+    private static boolean isExclusive(Task task, Task other) {
+        boolean isSameKey = task.orderingKey() != null && Objects.equals(task.orderingKey(), other.orderingKey());
+        if (task.queue().equals(other.queue()))
+            return isSameKey || task.taskKey().equals(other.taskKey());
+        return isSameKey && getGroup(task).equals(getGroup(other));
+    }
+
+    private static String getGroup(Task task) {
+        return Splitter.on('.').splitToList(task.queue()).get(0);
+    }
+}

@@ -1,0 +1,227 @@
+package io.fenceq.simulation.workload;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.GetTaskRequest;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.RepairAction;
+import io.fenceq.protocol.v1.RepairTaskRequest;
+import io.fenceq.protocol.v1.RepairTasksRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.SuccessorAction;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.simulation.check.CommittedTask;
+import io.fenceq.simulation.cluster.SimulatedCluster;
+import io.fenceq.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends single tries of inspections, repairs and queue changes to random brokers. The checkers judge the responses. */
+final class Operator {
+    private static final List<TaskState> LISTED_STATES = List.of(
+            TaskState.WAITING,
+            TaskState.READY,
+            TaskState.LEASED,
+            TaskState.DELAYED,
+            TaskState.BLOCKED,
+            TaskState.DEAD_LETTERED);
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final QueueSet queueSet;
+
+    /** Each run uses a random subset of the operations, so that none always masks another. */
+    private final List<Consumer<Request.Builder>> operations = new ArrayList<>();
+
+    Operator(SimulatedCluster cluster, QueueSet queueSet) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.queueSet = queueSet;
+        operations.add(request -> request.getGetQueueBuilder().setQueue(drawQueue()));
+        List<Consumer<Request.Builder>> optional = List.of(
+                this::getTask,
+                this::repeatEnqueue,
+                this::useTransientQueue,
+                this::useTransientQueue,
+                this::updateQueue,
+                this::updateOrderingKey,
+                this::repairTask,
+                this::repairTask,
+                this::repairTasks,
+                this::list);
+        optional.stream()
+                .filter(operation -> scheduler.getRandom().nextBoolean())
+                .forEach(operations::add);
+    }
+
+    void runOperation() {
+        Request.Builder request = Request.newBuilder();
+        scheduler.drawElement(operations).accept(request);
+        if (request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET) submit(request);
+    }
+
+    /** Undoes pauses and rate limits, and retries, redrives or cancels every task that would not run by itself. */
+    void repairAll() {
+        for (QueueDescriptor queue : cluster.getState().getQueues()) {
+            List<CommittedTask> tasks = cluster.getState().getLiveTasks().stream()
+                    .filter(task -> task.getRecord().getQueueId() == queue.getQueueId())
+                    .toList();
+            QueueSettings settings = queue.getSettings();
+            if (settings.getPaused()
+                    || settings.getMaxDispatchPerSecond() > 0
+                    || cluster.getState().hasOutdatedPartition(queue)) {
+                Request.Builder request = Request.newBuilder();
+                request.getUpdateQueueBuilder()
+                        .setQueue(queue.getName())
+                        .getSettingsBuilder()
+                        .setPaused(false)
+                        .setMaxDispatchPerSecond(0);
+                submit(request);
+            }
+            for (CommittedTask task : tasks) repairStoppedTask(queue.getName(), task.getRecord());
+        }
+    }
+
+    private void repairStoppedTask(String queue, TaskRecord task) {
+        Request.Builder request = Request.newBuilder();
+        if (task.getState() == TaskState.WAITING && !task.getIsSuccessor()) {
+            request.getUpdateOrderingKeyBuilder()
+                    .setQueue(queue)
+                    .setOrderingKey(task.getOrderingKey())
+                    .setPaused(false);
+        } else if (task.getState() == TaskState.BLOCKED || task.getState() == TaskState.DEAD_LETTERED) {
+            RepairTaskRequest.Builder repair = request.getRepairTaskBuilder()
+                    .setQueue(queue)
+                    .setTaskKey(task.getTaskKey())
+                    .setAction(task.getState() == TaskState.BLOCKED ? RepairAction.RETRY : RepairAction.REDRIVE);
+            if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
+        } else {
+            return;
+        }
+        submit(request);
+    }
+
+    private void getTask(Request.Builder request) {
+        EnqueueTaskRequest task = drawKnownTask();
+        if (task == null) return;
+        GetTaskRequest.Builder query =
+                request.getGetTaskBuilder().setQueue(task.getQueue()).setTaskKey(task.getTaskKey());
+        if (task.hasOrderingKey()) query.setOrderingKey(task.getOrderingKey());
+    }
+
+    /** Repeats a committed enqueue, unchanged or with a conflicting payload. */
+    private void repeatEnqueue(Request.Builder request) {
+        EnqueueTaskRequest task = drawKnownTask();
+        if (task == null || cluster.getState().getTasks(task.getTaskKey()).isEmpty()) return;
+        boolean isKeptForever = queueSet.queues.stream()
+                .anyMatch(queue -> queue.getQueue().equals(task.getQueue())
+                        && queue.getSettings().getTaskKeyRetentionMillis() < 0);
+        request.setEnqueueTask(task);
+        if (isKeptForever) request.getEnqueueTaskBuilder().setPayload(ByteString.copyFromUtf8("conflicting"));
+    }
+
+    private void useTransientQueue(Request.Builder request) {
+        switch (scheduler.getRandom().nextInt(5)) {
+            case 0 -> request.setCreateQueue(queueSet.drawTransientQueue());
+            case 1, 2 -> request.getDeleteQueueBuilder().setQueue(QueueSet.TRANSIENT_QUEUE);
+            case 3 -> request.setEnqueueTask(queueSet.drawTask(QueueSet.TRANSIENT_QUEUE));
+            default -> {
+                for (int count = 0; count < 3; count++)
+                    request.getEnqueueTasksBuilder().addTasks(queueSet.drawTask(drawQueue()));
+            }
+        }
+    }
+
+    private void updateQueue(Request.Builder request) {
+        QueueSettings.Builder settings =
+                request.getUpdateQueueBuilder().setQueue(drawQueue()).getSettingsBuilder();
+        switch (scheduler.getRandom().nextInt(3)) {
+            case 0 -> settings.setMaxDispatchPerSecond(scheduler.drawElement(List.of(0, 20, 500)));
+            case 1 -> settings.setMaxAttempts(scheduler.getRandom().nextInt(4));
+            default -> settings.setPaused(scheduler.drawChance(0.4));
+        }
+    }
+
+    private void updateOrderingKey(Request.Builder request) {
+        request.getUpdateOrderingKeyBuilder()
+                .setQueue(drawQueue())
+                .setOrderingKey(queueSet.drawOrderingKey())
+                .setPaused(scheduler.drawChance(0.4));
+    }
+
+    private void repairTask(Request.Builder request) {
+        EnqueueTaskRequest task = drawKnownTask();
+        if (task == null) return;
+        RepairTaskRequest.Builder repair = request.getRepairTaskBuilder()
+                .setQueue(task.getQueue())
+                .setTaskKey(task.getTaskKey())
+                .setAction(
+                        scheduler.drawElement(List.of(RepairAction.RETRY, RepairAction.CANCEL, RepairAction.REDRIVE)));
+        if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
+        if (repair.getAction() == RepairAction.CANCEL) repair.setSuccessors(drawSuccessorAction());
+    }
+
+    private void repairTasks(Request.Builder request) {
+        RepairTasksRequest.Builder repair = request.getRepairTasksBuilder()
+                .setQueue(drawQueue())
+                .setPageSize(scheduler.getRandom().nextInt(1, 6))
+                .setDryRun(scheduler.drawChance(0.2));
+        switch (scheduler.getRandom().nextInt(3)) {
+            case 0 -> repair.setAction(RepairAction.RETRY).setState(TaskState.BLOCKED);
+            case 1 -> repair.setAction(RepairAction.REDRIVE).setState(TaskState.DEAD_LETTERED);
+            default ->
+                repair.setAction(RepairAction.CANCEL)
+                        .setSuccessors(drawSuccessorAction())
+                        .setState(scheduler.drawElement(List.of(
+                                TaskState.WAITING,
+                                TaskState.READY,
+                                TaskState.DELAYED,
+                                TaskState.BLOCKED,
+                                TaskState.DEAD_LETTERED)));
+        }
+        if (scheduler.drawChance(0.3)) repair.setOrderingKey(queueSet.drawOrderingKey());
+    }
+
+    private void list(Request.Builder request) {
+        int pageSize = scheduler.drawElement(List.of(1, 3, 100));
+        switch (scheduler.getRandom().nextInt(3)) {
+            case 0 -> request.getListQueuesBuilder().setPageSize(pageSize);
+            case 1 ->
+                request.getListTasksBuilder()
+                        .setQueue(drawQueue())
+                        .setState(scheduler.drawElement(LISTED_STATES))
+                        .setPageSize(pageSize);
+            default ->
+                request.getGetOrderingKeyBuilder()
+                        .setQueue(drawQueue())
+                        .setOrderingKey(queueSet.drawOrderingKey())
+                        .setPageSize(pageSize);
+        }
+    }
+
+    private SuccessorAction drawSuccessorAction() {
+        return scheduler.drawChance(0.3) ? SuccessorAction.CANCEL_SUCCESSORS : SuccessorAction.RELEASE_SUCCESSORS;
+    }
+
+    private String drawQueue() {
+        return scheduler.drawChance(0.2)
+                ? QueueSet.TRANSIENT_QUEUE
+                : scheduler.drawElement(queueSet.queues).getQueue();
+    }
+
+    /** Prefers recent tasks, which are still changing. */
+    private @Nullable EnqueueTaskRequest drawKnownTask() {
+        List<EnqueueTaskRequest> tasks = queueSet.tasks;
+        if (tasks.isEmpty()) return null;
+        int fromIndex = scheduler.drawChance(0.7) ? Math.max(0, tasks.size() - 8) : 0;
+        return scheduler.drawElement(tasks.subList(fromIndex, tasks.size()));
+    }
+
+    private void submit(Request.Builder request) {
+        var unused = scheduler.drawElement(cluster.getBrokers()).submit("operator", request.build());
+    }
+}

@@ -1,0 +1,101 @@
+package io.fenceq.simulation.workload;
+
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.protocol.v1.CreateQueueRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The queues of a run, and the tasks that its clients have invented. */
+final class QueueSet {
+    /** An operator deletes and re-creates this queue. */
+    static final String TRANSIENT_QUEUE = "transient";
+
+    private static final long LONG_LEASE_MILLIS = 3_600_000;
+
+    final List<CreateQueueRequest> queues = new ArrayList<>();
+    final List<EnqueueTaskRequest> tasks = new ArrayList<>();
+
+    private final Scheduler scheduler;
+    private final int shardCount;
+    private final Profile profile;
+    private final int orderingKeyCount;
+    private final double delayRate;
+
+    QueueSet(Scheduler scheduler, int shardCount, Profile profile) {
+        this.scheduler = scheduler;
+        this.shardCount = shardCount;
+        this.profile = profile;
+        orderingKeyCount = scheduler.drawElement(List.of(1, 2, 4, 16));
+        delayRate = scheduler.drawElement(List.of(0.0, 0.05, 0.5));
+        for (int group = scheduler.getRandom().nextInt(3); group >= 0; group--) {
+            int partitionCount = drawPartitionCount();
+            for (int index = scheduler.getRandom().nextInt(2); index >= 0; index--) {
+                queues.add(drawQueue("group" + group + ".queue" + index, "group" + group, partitionCount));
+            }
+        }
+    }
+
+    /** Each incarnation is in a group of its own or in that of a permanent queue. */
+    CreateQueueRequest drawTransientQueue() {
+        CreateQueueRequest other = scheduler.drawElement(queues);
+        return scheduler.getRandom().nextBoolean()
+                ? drawQueue(TRANSIENT_QUEUE, other.getOrderingGroup(), other.getPartitionCount())
+                : drawQueue(TRANSIENT_QUEUE, TRANSIENT_QUEUE, drawPartitionCount());
+    }
+
+    private int drawPartitionCount() {
+        return scheduler.getRandom().nextInt(1, Math.min(3, shardCount) + 1);
+    }
+
+    private CreateQueueRequest drawQueue(String name, String group, int partitionCount) {
+        return CreateQueueRequest.newBuilder()
+                .setQueue(name)
+                .setOrderingGroup(group)
+                .setPartitionCount(partitionCount)
+                .setSettings(QueueSettings.newBuilder()
+                        .setLeaseMillis(
+                                profile == Profile.ALL_FAULTS
+                                        ? scheduler.drawElement(List.of(100L, 400L, 2_000L))
+                                        : LONG_LEASE_MILLIS)
+                        .setMaxAttempts(scheduler.drawElement(List.of(0, 0, 1, 3)))
+                        .setDeadLetter(scheduler.drawChance(0.3))
+                        .setRetryInitialMillis(scheduler.drawElement(List.of(1L, 50L)))
+                        .setRetryMaxMillis(500)
+                        .setTaskKeyRetentionMillis(scheduler.drawElement(List.of(10_000L, 86_400_000L, -1L))))
+                .build();
+    }
+
+    /** Returns a task with a new task key. */
+    EnqueueTaskRequest drawTask(String queue) {
+        String taskKey = "task" + tasks.size();
+        EnqueueTaskRequest.Builder task = EnqueueTaskRequest.newBuilder()
+                .setQueue(queue)
+                .setTaskKey(taskKey)
+                .setPayload(ByteString.copyFromUtf8(taskKey.repeat(scheduler.drawElement(List.of(0, 1, 1, 1, 20)))));
+        if (scheduler.drawChance(0.8)) task.setOrderingKey(drawOrderingKey());
+        if (scheduler.drawChance(0.1)) task.putHeaders("origin", taskKey);
+        if (scheduler.drawChance(delayRate)) task.setDelayMillis(scheduler.drawNanos(MILLI, SECOND) / MILLI);
+        tasks.add(task.build());
+        return task.build();
+    }
+
+    String drawOrderingKey() {
+        return "key" + scheduler.getRandom().nextInt(orderingKeyCount);
+    }
+
+    /** Returns a name or a prefix, or one of each. */
+    List<String> drawSelectors() {
+        CreateQueueRequest queue = scheduler.drawElement(queues);
+        return scheduler.drawElement(List.of(
+                List.of("*"),
+                List.of(queue.getQueue()),
+                List.of(queue.getOrderingGroup() + "*"),
+                List.of(queue.getQueue(), scheduler.drawElement(queues).getOrderingGroup() + "*")));
+    }
+}

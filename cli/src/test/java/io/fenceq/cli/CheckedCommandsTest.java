@@ -1,0 +1,100 @@
+package io.fenceq.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that run a load and check its history, on real clusters. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class CheckedCommandsTest {
+    private static final String SMALL_REFERENCE = " --workload ../workloads/reference.json --rate 200"
+            + " --warmup-seconds 0 --seconds 2 --set queues.count=40 --set workers.count=40";
+
+    @TempDir
+    Path directory;
+
+    /** Returns the output. "DIR" in {@code arguments} stands for the temporary directory. */
+    private String runCommand(int expectedStatus, String arguments) {
+        var output = new StringWriter();
+        int status = FenceqCommand.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(output, true))
+                .execute(Splitter.on(' ')
+                        .splitToStream(arguments)
+                        .map(argument -> argument.replaceFirst("^DIR", directory.toString()))
+                        .toArray(String[]::new));
+        assertEquals(expectedStatus, status, output.toString());
+        return output.toString();
+    }
+
+    private JsonNode readReport(String name) throws IOException {
+        return new ObjectMapper().readTree(directory.resolve(name).toFile());
+    }
+
+    @Test
+    void benchRunsRepeatedlyAndMergesConcurrentGenerators() throws Exception {
+        try (var temporary = TemporaryCluster.start(0, 1000, UnaryOperator.identity())) {
+            String bench =
+                    "bench --address " + String.join(",", temporary.getCluster().getHttpAddresses());
+            String output = runCommand(1, bench + SMALL_REFERENCE + " --report DIR/alone.json");
+            assertTrue(output.contains("requires store timeouts, but none occurred"), output);
+            assertEquals(1, readReport("alone.json").get("failures").size());
+
+            String share = bench + SMALL_REFERENCE + " --set requiresStoreTimeouts=false --generator-count 2";
+            var first = CompletableFuture.runAsync(() -> runCommand(0, share + " --report DIR/0.json"));
+            runCommand(0, share + " --generator-index 1 --report DIR/1.json --data-dir " + temporary.getDirectory());
+            first.get();
+            runCommand(0, "bench merge DIR/0.json DIR/1.json --report DIR/merged.json");
+        }
+        JsonNode merged = readReport("merged.json");
+        assertEquals(200, merged.get("offeredPerSecond").asInt());
+        assertEquals(0, merged.get("violationCount").asInt());
+        assertEquals(merged.get("sentCount"), merged.get("completedCount"));
+        assertTrue(merged.at("/dispatchLatencyMillis/max").isNumber());
+        assertTrue(merged.get("serverCpuSeconds").asDouble() > 0);
+    }
+
+    @Test
+    void benchRefusesBadInputBeforeItConnects() throws IOException {
+        Files.writeString(directory.resolve("bad.json"), "{\"queues\": {\"size\": 5}}");
+        assertTrue(runCommand(1, "bench --workload DIR/bad.json").contains("unknown field queues.size"));
+        assertTrue(runCommand(1, "bench --workload DIR/missing.json").contains("does not exist"));
+        assertTrue(runCommand(1, "bench" + SMALL_REFERENCE).contains("requires --address or --data-dir"));
+        assertTrue(runCommand(1, "bench" + SMALL_REFERENCE + " --report DIR/no/r.json")
+                .contains("cannot write"));
+        assertTrue(runCommand(1, "bench merge DIR/bad.json").contains("reads only version 1"));
+    }
+
+    @Test
+    void demoKeepsGuaranteesWhileNodesAreKilled() throws IOException {
+        String output = runCommand(0, "demo --report DIR/demo.json");
+        assertTrue(output.contains("killed broker-") && output.contains("killed store-"), output);
+        assertTrue(readReport("demo.json").get("storeTimeoutCount").asInt() > 0);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void chaosKeepsGuarantees() throws IOException {
+        runCommand(0, "chaos --seed 1 --seconds 30 --rate 300 --report DIR/chaos.json");
+        JsonNode report = readReport("chaos.json");
+        assertTrue(
+                report.get("faultCounts").size() >= 2, report.get("faultCounts").toString());
+        assertTrue(report.get("unreliableHandOutCount").asInt() > 0);
+    }
+}

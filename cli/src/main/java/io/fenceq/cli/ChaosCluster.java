@@ -33,6 +33,7 @@ final class ChaosCluster implements AutoCloseable {
 
     private static final String NODE_HOST = "127.0.0.1";
     private static final String PROXY_HOST = "127.0.0.2";
+    private static final String COPY_SUFFIX = ".copy";
     private static final long STORE_TIMEOUT_MILLIS = 1000;
     private static final long POLL_INTERVAL_MILLIS = 100;
 
@@ -117,7 +118,10 @@ final class ChaosCluster implements AutoCloseable {
     void fillDisk(String storeName) throws IOException, InterruptedException {
         ClusterNode store = temporary.getCluster().findNode(storeName);
         long limitBytes = Files.size(Path.of(store.logFile())) + LOG_RESERVE_BYTES;
-        List<String> command = List.of("prlimit", "--pid", Long.toString(store.pid()), "--fsize=" + limitBytes);
+        runCommand(List.of("prlimit", "--pid", Long.toString(store.pid()), "--fsize=" + limitBytes));
+    }
+
+    private static void runCommand(List<String> command) throws IOException, InterruptedException {
         int exitStatus = new ProcessBuilder(command).start().waitFor();
         if (exitStatus != 0) {
             throw new IOException(command + " exited with status " + exitStatus);
@@ -126,9 +130,24 @@ final class ChaosCluster implements AutoCloseable {
 
     /** Deletes the data of a node that has exited. */
     void eraseDisk(String storeName) throws IOException {
-        Path directory = Path.of(
-                requireNonNull(temporary.getCluster().findNode(storeName).dataDirectory()));
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        MoreFiles.deleteRecursively(Path.of(getDataDirectory(storeName)), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** Copies the data of a node that has exited. */
+    void copyDisk(String storeName) throws IOException, InterruptedException {
+        String directory = getDataDirectory(storeName);
+        runCommand(List.of("cp", "-a", directory, directory + COPY_SUFFIX));
+    }
+
+    /** Replaces the data of a node that has exited with the result of {@link #copyDisk}. */
+    void restoreDisk(String storeName) throws IOException {
+        eraseDisk(storeName);
+        String directory = getDataDirectory(storeName);
+        Files.move(Path.of(directory + COPY_SUFFIX), Path.of(directory));
+    }
+
+    private String getDataDirectory(String storeName) {
+        return requireNonNull(temporary.getCluster().findNode(storeName).dataDirectory());
     }
 
     /** Waits until a store node serves all groups and has applied what the others had when this call began. */

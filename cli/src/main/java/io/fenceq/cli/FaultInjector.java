@@ -67,6 +67,7 @@ final class FaultInjector {
             case SLOW_DISKS -> slowDisks(excludeNode(stores, store), random, millis);
             case FULL_DISK -> fillDisk(store, millis);
             case ERASE_DISK -> eraseDisk(store);
+            case RESTORE_OLD_DISK -> restoreOldDisk(store, millis);
             case LOSE_QUORUM -> killNodes(excludeNode(stores, store), millis);
             case RESTART_STORES_GRACEFULLY -> restartStores();
             case KILL_ALL_NODES -> killNodes(allNodes, millis);
@@ -158,6 +159,18 @@ final class FaultInjector {
         run.recordEvent("kill " + name + " and erase its disk");
         cluster.killNode(name);
         chaosCluster.eraseDisk(name);
+        restartNodes(List.of(name));
+    }
+
+    private void restoreOldDisk(String name, long millis) throws IOException, InterruptedException {
+        run.recordEvent("kill " + name + " and copy its disk");
+        cluster.killNode(name);
+        chaosCluster.copyDisk(name);
+        restartNodes(List.of(name));
+        Thread.sleep(millis);
+        run.recordEvent("kill " + name + " and restore the copy");
+        cluster.killNode(name);
+        chaosCluster.restoreDisk(name);
         restartNodes(List.of(name));
     }
 

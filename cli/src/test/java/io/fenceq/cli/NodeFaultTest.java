@@ -15,6 +15,7 @@ import io.fenceq.client.TaskRequest;
 import io.fenceq.client.Worker;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
+import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
@@ -30,12 +31,18 @@ import io.fenceq.verification.report.Counter;
 import io.fenceq.verification.report.ReportSummary;
 import io.fenceq.verification.report.RunResult;
 import io.fenceq.verification.workload.WorkloadReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -49,7 +56,8 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Faults on one cluster of real processes, in which 5% of the store's writes time out. Each test runs beside a load
- * whose history is checked, which must drain without a violation or a failed enqueue.
+ * whose history is checked, which must drain without a violation or a failed enqueue. Its leases outlast the test,
+ * so a hand-out that is lost in a crash must be recovered by a notice, and no task may run twice.
  */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class NodeFaultTest {
@@ -60,7 +68,7 @@ class NodeFaultTest {
             "measuredSeconds", "600",
             "requiresStoreTimeouts", "false",
             "queues.count", "20",
-            "queues.leaseMillis", "2000",
+            "queues.leaseMillis", "600000",
             "workers.count", "6",
             "workers.slotCount", "16");
 
@@ -105,6 +113,7 @@ class NodeFaultTest {
             String summary = ReportSummary.formatResult(result, result.getFailures());
             assertEquals(List.of(), result.getFailures(), summary);
             assertEquals(0, result.getCount(Counter.FAILED_ENQUEUE), summary);
+            assertEquals(0, result.getCount(Counter.LATER_ATTEMPT), summary);
         }
     }
 
@@ -186,6 +195,39 @@ class NodeFaultTest {
         long timeoutCount = load.getCount(Counter.STORE_TIMEOUT);
         Thread.sleep(3_000);
         waitUntil("further store timeouts", () -> load.getCount(Counter.STORE_TIMEOUT) > timeoutCount);
+    }
+
+    @Test
+    void answersEveryEnqueueWithoutErrorDuringRollingRestart() throws Exception {
+        client.createQueue(CreateQueueRequest.newBuilder()
+                .setQueue("rolling")
+                .setOrderingGroup("rolling")
+                .setPartitionCount(64)
+                .build());
+        // Plain HTTP, because the SDK would hide a retryable error.
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        URI uri = URI.create("http://" + cluster.getHttpAddresses().get(0) + "/v1/queues/rolling/tasks");
+        var restarts = new FutureTask<>(() -> {
+            for (String name : List.of("broker-1", "broker-2")) {
+                assertEquals(0, cluster.stopNode(name));
+                cluster.restartNode(name);
+                cluster.waitUntilSettled(TIMEOUT);
+            }
+            return true;
+        });
+        new Thread(restarts).start();
+        try {
+            while (!restarts.isDone()) {
+                String body = "{\"taskKey\": \"" + UUID.randomUUID() + "\", \"payload\": \"\"}";
+                var request = HttpRequest.newBuilder(uri)
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString(body));
+                var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+                assertEquals(200, response.statusCode(), response.body());
+            }
+        } finally {
+            restarts.get();
+        }
     }
 
     @Test

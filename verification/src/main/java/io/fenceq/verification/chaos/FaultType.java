@@ -21,6 +21,8 @@ public enum FaultType {
     SLOW_DISKS(Layer.STORE),
     FULL_DISK(Layer.STORE),
     ERASE_DISK(Layer.STORE),
+    /** A replica restarts from an older copy of its directory. */
+    RESTORE_OLD_DISK(Layer.STORE),
     LOSE_QUORUM(Layer.STORE),
     /** Also moves to the next rate of store timeouts. */
     RESTART_STORES_GRACEFULLY(Layer.STORE),

@@ -28,6 +28,8 @@ public enum ViolationType {
     APPLIED_REFUSED_REQUEST("G5"),
     /** A task's state or attempt, or a queue's counts, contradict the history. */
     WRONG_STATUS("G5"),
+    /** A worker was pushed more tasks than it had free slots. */
+    EXCESS_HAND_OUT("dispatch"),
     /** A valid request got an error that is neither retryable nor explained by the history. */
     UNEXPECTED_ERROR("G5");
 

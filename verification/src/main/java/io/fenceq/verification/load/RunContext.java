@@ -32,6 +32,9 @@ record RunContext(Workload workload, TaskCodec codec, HistoryChecker checker, Ru
             return null;
         }
         statistics.incrementCounter(Counter.HAND_OUT);
+        if (task.getAttempt() > 1) {
+            statistics.incrementCounter(Counter.LATER_ATTEMPT);
+        }
         long leaseMillis = workload.queues().leaseMillis();
         var handOut = new HandOut(
                 taskIndex,

@@ -2,11 +2,13 @@ package io.fenceq.verification.load;
 
 import io.fenceq.client.AttemptId;
 import io.fenceq.client.WorkerListener;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.verification.history.AttemptHistory;
 import io.fenceq.verification.history.HandOut;
+import io.fenceq.verification.history.ViolationType;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,6 +23,9 @@ final class WorkerRecorder implements WorkerListener {
 
     /** Attempts that were released on a notice alone. The checker never sees their leases, which may have ended. */
     private final Set<AttemptId> releasedUnseenIds = new HashSet<>();
+
+    /** Pushed attempts that still need a slot: no outcome was sent, and they are not known to be stale. */
+    private final Set<AttemptId> slotHolderIds = new HashSet<>();
 
     private final RunContext context;
     private final ReceiptRecorder receipts;
@@ -49,7 +54,16 @@ final class WorkerRecorder implements WorkerListener {
         if (attempt == null) {
             return;
         }
-        attemptsById.put(id, attempt);
+        boolean isNew = attemptsById.put(id, attempt) == null;
+        int slotCount = context.workload().workers().slotCount();
+        if (isPushed && isNew && slotHolderIds.add(id) && slotHolderIds.size() > slotCount) {
+            context.checker()
+                    .getViolations()
+                    .addViolation(
+                            ViolationType.EXCESS_HAND_OUT,
+                            "worker " + workerIndex + " has only " + slotCount + " slots",
+                            id);
+        }
         if (attemptsById.size() > MAX_ATTEMPT_COUNT) {
             attemptsById.remove(attemptsById.keySet().iterator().next());
         }
@@ -57,6 +71,9 @@ final class WorkerRecorder implements WorkerListener {
 
     @Override
     public void onTrySent(AttemptId id, Request request) {
+        if (!request.hasExtendLease()) {
+            slotHolderIds.remove(id);
+        }
         AttemptHistory attempt = attemptsById.get(id);
         if (attempt != null) {
             receipts.recordRequest(attempt, request);
@@ -67,6 +84,9 @@ final class WorkerRecorder implements WorkerListener {
 
     @Override
     public void onTryEnded(AttemptId id, Request request, Response response, long sentNanos) {
+        if (response.getProblem().getCode() == ErrorCode.STALE_ATTEMPT) {
+            slotHolderIds.remove(id);
+        }
         if (response.getExtendLease().hasTask()) {
             recordHandOut(response.getExtendLease().getTask(), false, sentNanos);
         }

@@ -8,6 +8,8 @@ public enum Counter {
     ACKNOWLEDGED,
     FAILED_ENQUEUE,
     HAND_OUT,
+    /** Hand-outs of a second or later attempt. */
+    LATER_ATTEMPT,
     COMPLETED,
     MEASURED_COMPLETED,
     MEASURED_WAITED,

@@ -26,7 +26,7 @@ class RunContextTest {
 
     @BeforeEach
     void enqueueTask() throws IOException {
-        Workload workload = WorkloadReader.parseWorkload("{}", Map.of());
+        Workload workload = WorkloadReader.parseWorkload("{}", Map.of("workers.slotCount", "1"));
         var statistics = new RunStatistics();
         var codec = new TaskCodec(workload, 0);
         var checker = new HistoryChecker(1, 1, 16, System::nanoTime, statistics);
@@ -62,6 +62,21 @@ class RunContextTest {
     void detectsMissingOrderingKey() {
         task.clearOrderingKey();
         assertEquals(Map.of(ViolationType.CORRUPTED_TASK, 1L), receiveTask());
+    }
+
+    @Test
+    void detectsMorePushesThanSlots() {
+        context.checker().recordEnqueueCalled(new TaskDescription(6, 0, 8, System.nanoTime(), 0));
+        var recorder = new WorkerRecorder(context, 0);
+        recorder.onHandOut(task.build(), false);
+        task.setTaskKey(context.codec().getTaskKey(6))
+                .setOrderingKey(context.codec().getOrderingKey(8))
+                .setPayload(context.codec().createPayload(6))
+                .setTaskId(11);
+        recorder.onHandOut(task.build(), false);
+        assertEquals(
+                Map.of(ViolationType.EXCESS_HAND_OUT, 1L),
+                context.checker().getViolations().getCountsByType());
     }
 
     @Test

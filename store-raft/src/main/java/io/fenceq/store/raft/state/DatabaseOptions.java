@@ -63,7 +63,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setTableFormatConfig(table)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(0.02)
-                // Halves the rewrites of the base level. Most lookups of retained rows end at the StoredKeyFilter.
+                // Rewrites the base level less often. Most lookups of retained rows end at the StoredKeyFilter.
                 .setLevel0FileNumCompactionTrigger(family == RowFamily.RETAINED ? 8 : 4);
     }
 

@@ -13,8 +13,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * Deletes expired rows, which readers already ignore. It visits each column family of each shard in turn and examines
- * the next rows after a cursor. It stays, at up to half of a core, while many of them have expired, and is otherwise
+ * Deletes expired rows, which readers already ignore. It visits each column family of each shard in turn and examines the
+ * next rows after a cursor. It uses up to half of a core while many of the examined rows have expired, and is otherwise
  * nearly idle. Expired rows therefore take a bounded fraction of the disk.
  */
 final class ExpirySweeper {
@@ -25,6 +25,9 @@ final class ExpirySweeper {
     private static final int MAX_VISITS_PER_STEP = 24;
     /** The sweeper stays in a range while at least one row in this many has expired. */
     private static final int BUSY_EXPIRY_RATIO = 8;
+
+    /** Carries the fast pace across the end of a range, and across a few ranges without expired rows. */
+    private static final int MAX_CREDIT_ROWS = 16 * BUSY_ROWS_PER_STEP;
 
     private static final int SKIP_LIMIT = 1 << 20;
     private static final RowFamily[] FAMILIES = RowFamily.values();
@@ -38,6 +41,8 @@ final class ExpirySweeper {
     private int shard = -1;
     private int familyIndex = FAMILIES.length - 1;
     private boolean isBusy;
+    /** The rows that may still be examined at the fast pace. Each expired row earns {@link #BUSY_EXPIRY_RATIO}. */
+    private int creditRows;
 
     ExpirySweeper(RowDatabase database, BackgroundTasks tasks, Executor writerThread) {
         this.database = database;
@@ -55,16 +60,23 @@ final class ExpirySweeper {
     }
 
     /** Returns the delay before the next step. */
-    Duration sweepRows() throws RocksDBException {
-        if (storedTimesByShard.isEmpty()) return IDLE_DELAY;
+    Duration runStep() throws RocksDBException {
         long startNanos = System.nanoTime();
+        boolean isFastPace = sweepRows();
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+        return isFastPace ? elapsed : IDLE_DELAY.plus(elapsed.multipliedBy(10));
+    }
+
+    /** Returns whether enough rows have expired lately to continue at the fast pace. */
+    boolean sweepRows() throws RocksDBException {
+        if (storedTimesByShard.isEmpty()) return false;
         int rowCount = 0;
         for (int visitCount = 0; visitCount < MAX_VISITS_PER_STEP && rowCount < IDLE_ROWS_PER_STEP; visitCount++) {
             if (!isBusy) moveToNextRange();
             rowCount += sweepRange();
         }
-        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-        return isBusy ? elapsed : IDLE_DELAY.plus(elapsed.multipliedBy(10));
+        creditRows = Math.max(0, Math.min(MAX_CREDIT_ROWS, creditRows) - Math.max(rowCount, IDLE_ROWS_PER_STEP));
+        return creditRows > 0;
     }
 
     private void moveToNextRange() {
@@ -84,6 +96,7 @@ final class ExpirySweeper {
         byte[] toKey = RowFormat.encodeUpperBound(shard);
         byte[] valueHeader = new byte[RowFormat.MAX_VALUE_HEADER_BYTES];
         List<byte[]> expiredKeys = new ArrayList<>();
+        long scannedSequence = database.getRocksDb().getLatestSequenceNumber();
         int maxRowCount = isBusy ? BUSY_ROWS_PER_STEP : IDLE_ROWS_PER_STEP;
         int rowCount = 0;
         try (RangeIterator rows = new RangeIterator(database, FAMILIES[familyIndex], fromKey, toKey, SKIP_LIMIT)) {
@@ -96,19 +109,21 @@ final class ExpirySweeper {
                 if (RowFormat.isExpired(valueHeader, shardTimeMillis)) expiredKeys.add(rows.getStoredKey());
             }
         }
-        isBusy = expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;
+        creditRows += BUSY_EXPIRY_RATIO * expiredKeys.size();
+        isBusy = cursorsByRange.containsKey(range) && expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;
         if (!expiredKeys.isEmpty())
-            tasks.runTask(writerThread, () -> deleteRows(expiredKeys, shardTimeMillis))
+            tasks.runTask(writerThread, () -> deleteRows(expiredKeys, shardTimeMillis, scannedSequence))
                     .join();
         return rowCount;
     }
 
-    /** Runs on the writer thread, and checks each row again, because that thread may have replaced it. */
-    private void deleteRows(List<byte[]> storedKeys, long shardTimeMillis) throws RocksDBException {
+    /** Runs on the writer thread. If that thread has written since {@code scannedSequence}, it may have replaced a row. */
+    private void deleteRows(List<byte[]> storedKeys, long shardTimeMillis, long scannedSequence)
+            throws RocksDBException {
+        boolean isUnchanged = database.getRocksDb().getLatestSequenceNumber() == scannedSequence;
         try (WriteBatch batch = new WriteBatch()) {
             for (byte[] key : storedKeys) {
-                byte[] value = database.getStoredValue(key);
-                if (value != null && RowFormat.isExpired(value, shardTimeMillis)) {
+                if (isUnchanged || RowFormat.decodeValue(database.getStoredValue(key), shardTimeMillis) == null) {
                     batch.delete(database.getHandle(RowFormat.getFamily(key)), key);
                 }
             }

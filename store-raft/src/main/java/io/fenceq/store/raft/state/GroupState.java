@@ -100,7 +100,7 @@ final class GroupState implements AutoCloseable {
         sweeper = new ExpirySweeper(database, tasks, writerThread);
         sweeper.onMetadataWritten(metadata);
         compactor = new TombstoneCompactor(database, bufferBytes / 4);
-        tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::sweepRows);
+        tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
         for (RowFamily family : RowFamily.values()) {
             StoredKeyFilter filter = database.getKeyFilter(family);

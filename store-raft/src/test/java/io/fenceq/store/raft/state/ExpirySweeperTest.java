@@ -1,0 +1,87 @@
+package io.fenceq.store.raft.state;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+final class ExpirySweeperTest {
+    private static final int SHARD_COUNT = 20;
+    private static final int ROWS_PER_SHARD = 150;
+    private static final int MAX_STEP_COUNT = 1000;
+    private static final long SHARD_TIME_MILLIS = 100;
+
+    private final Map<Integer, LeaseRecord> leases = new HashMap<>();
+    private StorageResources resources;
+    private RowDatabase database;
+
+    @BeforeEach
+    void openDatabase(@TempDir Path directory) throws Exception {
+        resources = new StorageResources(TestReplica.LARGE_BUDGET_BYTES, 1, directory);
+        database = new StateDirectory(directory).openDatabase(resources);
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+        resources.close();
+    }
+
+    @Test
+    void keepsFastPaceAcrossSmallShardsAndThenIdles() throws RocksDBException {
+        for (int shard = 0; shard < SHARD_COUNT; shard++) writeRows(shard, ROWS_PER_SHARD, SHARD_TIME_MILLIS);
+        ExpirySweeper sweeper = createSweeper(Runnable::run);
+
+        for (int stepCount = 0; sweeper.sweepRows(); stepCount++) {
+            assertTrue(stepCount < MAX_STEP_COUNT, "the sweeper does not become idle");
+        }
+        assertEquals(SHARD_COUNT * ROWS_PER_SHARD, sweeper.getDeletedCount());
+    }
+
+    @Test
+    void keepsRowThatIsReplacedBetweenScanAndDelete() throws RocksDBException {
+        writeRows(0, 2, SHARD_TIME_MILLIS);
+        ExpirySweeper sweeper = createSweeper(deleteTask -> {
+            assertDoesNotThrow(() -> writeRows(0, 1, Mutations.NEVER_EXPIRES));
+            deleteTask.run();
+        });
+
+        sweeper.sweepRows();
+        assertNotNull(database.getStoredValue(RowFormat.encodeKey(0, createKey(0))));
+        assertNull(database.getStoredValue(RowFormat.encodeKey(0, createKey(1))));
+    }
+
+    private ExpirySweeper createSweeper(Executor writerThread) {
+        ExpirySweeper sweeper = new ExpirySweeper(database, new BackgroundTasks(), writerThread);
+        sweeper.onMetadataWritten(new Metadata(1, leases));
+        return sweeper;
+    }
+
+    private void writeRows(int shard, int rowCount, long expiresAtMillis) throws RocksDBException {
+        Mutations.Builder mutations = new Mutations.Builder();
+        for (int row = 0; row < rowCount; row++) mutations.put(createKey(row), new byte[1], expiresAtMillis);
+        MutationBuffer buffer = new MutationBuffer(1 << 16);
+        buffer.appendMutations(shard, mutations.build().getEncoded());
+        buffer.indexNewMutations();
+        leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
+        new NetEffectWriter(database).writeRange(buffer, 0, rowCount, new Metadata(1, leases));
+    }
+
+    private static byte[] createKey(int row) {
+        return new byte[] {(byte) Store.FIRST_RETAINED_KEY_BYTE, (byte) row};
+    }
+}

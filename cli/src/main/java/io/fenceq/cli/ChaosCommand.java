@@ -126,7 +126,7 @@ final class ChaosCommand implements Callable<Integer> {
         var schedule = new FaultSchedule(types, seed ^ layer.name().hashCode());
         while (!types.isEmpty() && harnessFailures.isEmpty()) {
             Fault fault = schedule.createNextFault();
-            Lock lock = fault.type() == FaultType.KILL_ALL_NODES ? layerLock.writeLock() : layerLock.readLock();
+            Lock lock = fault.type().isExclusive() ? layerLock.writeLock() : layerLock.readLock();
             try {
                 Thread.sleep(fault.delayMillis());
                 lock.lock();

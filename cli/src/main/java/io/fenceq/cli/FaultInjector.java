@@ -17,6 +17,7 @@ final class FaultInjector {
 
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
     private static final long MAX_SYNC_DELAY_MILLIS = 1000;
+    private static final long BACKLOG_SYNC_DELAY_MILLIS = 150;
     private static final double REPLACED_WORKER_FRACTION = 0.3;
 
     private enum Direction {
@@ -57,6 +58,7 @@ final class FaultInjector {
             case CUT_BROKER_FROM_PEERS_ONE_WAY -> cutNode(broker, brokers, oneWay, millis);
             case CUT_BROKER_FROM_CLIENTS_ONE_WAY -> cutNode(broker, List.of(ChaosCluster.CLIENTS), oneWay, millis);
             case RESTART_BROKERS_GRACEFULLY -> restartBrokers();
+            case KILL_BROKER_WITH_UNCOMMITTED_STATE -> killBrokerOnSlowStore(broker, millis);
             case KILL_WORKERS -> run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ false, random);
             case RESTART_WORKERS_GRACEFULLY ->
                 run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ true, random);
@@ -144,6 +146,19 @@ final class FaultInjector {
         for (String name : names) {
             chaosCluster.setSyncDelay(name, 0);
         }
+    }
+
+    private void killBrokerOnSlowStore(String broker, long millis) throws IOException, InterruptedException {
+        run.recordEvent("delay each fsync by " + BACKLOG_SYNC_DELAY_MILLIS + " ms, then kill " + broker);
+        for (String name : stores) {
+            chaosCluster.setSyncDelay(name, BACKLOG_SYNC_DELAY_MILLIS);
+        }
+        Thread.sleep(millis);
+        cluster.killNode(broker);
+        for (String name : stores) {
+            chaosCluster.setSyncDelay(name, 0);
+        }
+        restartNodes(List.of(broker));
     }
 
     private void fillDisk(String name, long millis) throws IOException, InterruptedException {

@@ -10,6 +10,8 @@ public enum FaultType {
     CUT_BROKER_FROM_PEERS_ONE_WAY(Layer.BROKERS),
     CUT_BROKER_FROM_CLIENTS_ONE_WAY(Layer.BROKERS),
     RESTART_BROKERS_GRACEFULLY(Layer.BROKERS),
+    /** Kills a broker while slow disks leave it with many decisions that are not committed. */
+    KILL_BROKER_WITH_UNCOMMITTED_STATE(Layer.BROKERS),
     KILL_WORKERS(Layer.BROKERS),
     RESTART_WORKERS_GRACEFULLY(Layer.BROKERS),
 
@@ -38,6 +40,11 @@ public enum FaultType {
 
     FaultType(Layer layer) {
         this.layer = layer;
+    }
+
+    /** True if it affects the nodes of both layers, so that no other fault may overlap with it. */
+    public boolean isExclusive() {
+        return this == KILL_ALL_NODES || this == KILL_BROKER_WITH_UNCOMMITTED_STATE;
     }
 
     public Layer getLayer() {

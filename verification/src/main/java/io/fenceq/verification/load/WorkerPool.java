@@ -20,6 +20,7 @@ final class WorkerPool implements AutoCloseable {
     private static final int MAX_CONNECTING_WORKERS = 250;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
     private static final long MAX_RETRY_DELAY_MILLIS = 300;
+    private static final double MAX_SLOW_HANDLER_MILLIS = 2000;
     private static final CompletionStage<?> COMPLETED = CompletableFuture.completedFuture(null);
 
     private final RunContext context;
@@ -100,14 +101,24 @@ final class WorkerPool implements AutoCloseable {
             Duration retryDelay = Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY_MILLIS));
             throw TaskFailedException.retryAfter("an injected failure", retryDelay);
         }
-        if (settings.handlerMeanMillis() == 0) {
+        double millis = drawHandlerMillis();
+        if (millis == 0) {
             return COMPLETED;
         }
-        double sigma = settings.handlerSigma();
-        double factor = Math.exp(sigma * ThreadLocalRandom.current().nextGaussian() - sigma * sigma / 2);
         var result = new CompletableFuture<Boolean>();
-        context.scheduleAction((long) (settings.handlerMeanMillis() * factor * 1e6), () -> result.complete(true));
+        context.scheduleAction((long) (millis * 1e6), () -> result.complete(true));
         return result;
+    }
+
+    private double drawHandlerMillis() {
+        var random = ThreadLocalRandom.current();
+        if (settings.slowFraction() > 0 && random.nextDouble() < settings.slowFraction()) {
+            return random.nextDouble(MAX_SLOW_HANDLER_MILLIS);
+        }
+        double sigma = settings.handlerSigma();
+        return settings.handlerMeanMillis() == 0
+                ? 0
+                : settings.handlerMeanMillis() * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
     }
 
     @Override

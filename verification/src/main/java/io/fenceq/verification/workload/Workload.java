@@ -92,6 +92,7 @@ public record Workload(
             int poolCount,
             double handlerMeanMillis,
             double handlerSigma,
+            double slowFraction,
             double failureFraction,
             int unreliableCount) {
         public Workers {
@@ -99,6 +100,7 @@ public record Workload(
             checkRange("workers.slotCount", slotCount, 1, 10_000);
             checkRange("workers.handlerMeanMillis", handlerMeanMillis, 0, 600_000);
             checkRange("workers.handlerSigma", handlerSigma, 0, 3);
+            checkRange("workers.slowFraction", slowFraction, 0, 1);
             checkRange("workers.failureFraction", failureFraction, 0, 0.9);
             checkRange("workers.unreliableCount", unreliableCount, 0, 1000);
         }
@@ -134,6 +136,7 @@ public record Workload(
                         Math.min(workers.poolCount(), Math.min(workerCount, queueCount)),
                         workers.handlerMeanMillis(),
                         workers.handlerSigma(),
+                        workers.slowFraction(),
                         workers.failureFraction(),
                         workers.unreliableCount()));
     }

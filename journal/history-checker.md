@@ -23,8 +23,8 @@ In a loop without a network, on a busy 32-core VM (an indication only), one thre
 threads 2.8 million.
 
 The checker cannot see a read watermark that passes an ID whose enqueue was already in flight, unless the task is then
-lost or handed out below the ack watermark; a client does not learn when a commit happened. Nor does it check that no
-worker gets more tasks than its slots, or fairness between queues.
+lost or handed out below the ack watermark; a client does not learn when a commit happened. Nor does it check
+fairness between queues, dispatch rate limits, `maxAttempts`, bulk repairs, queue deletion or the expiry of task keys.
 
 ## Faults without privileges
 
@@ -50,3 +50,41 @@ The generator's lag counts as dispatch latency. Against a single broker with an 
 
 `bin/fenceq bench` therefore runs on ZGC. At 200,000 tasks/s, ZGC's default heuristics let the heap grow to 9.7 GB around
 0.6 GB of live data, so a timer also starts a collection every 5 s.
+
+## Can the checks fail?
+
+Ten defects were planted in a copy of the servers, one at a time. Each ran under
+`chaos --seed 1 --rate 500 --seconds 20 --faults KILL_BROKER,PAUSE_BROKER,ISOLATE_BROKER`.
+
+| Planted defect | Violations | Most frequent types |
+|---|---|---|
+| The store checks neither owner nor epoch in a commit | 3 | `LOST_TASK`; brokers also stopped by themselves |
+| An enqueue is answered before its commit | **0**, then 58 | `REGRESSED_WATERMARK`, `REORDERED_TASK`, `DUPLICATED_TASK`, `LOST_TASK` |
+| A task is handed out before its commit | 10 | `CONCURRENT_LEASE` |
+| The ack watermark passes leased and blocked tasks | 423 | `WRONG_STATUS`, `SKIPPED_TASK` |
+| Lease expiry releases the successor | 31 | `ACCEPTED_STALE_RECEIPT`, `REORDERED_TASK` |
+| The attempt number is lost when a task that is not leased is loaded | 17 | `CONCURRENT_LEASE`, `ACCEPTED_STALE_RECEIPT` |
+| A stale attempt's receipt is accepted | 5 | `ACCEPTED_STALE_RECEIPT` |
+| A stale epoch is accepted | **0**, then 5 | `ACCEPTED_STALE_RECEIPT` |
+| Task keys are forgotten after 1.5 s | 466 | `DUPLICATED_TASK` |
+| Leases expire 10% early | 12 | `CONCURRENT_LEASE` |
+
+Two defects survived at first. The checker had rules for both, but the workload rarely reached their windows:
+
+- A reply before its commit loses a task only if the broker dies within the few milliseconds before the commit is sent. The
+  fault `KILL_BROKER_WITH_UNCOMMITTED_STATE` now slows all disks first, so that commits queue up in the broker.
+- A stale epoch is provable only for a receipt that was held from before one watermark sample until after a later sample
+  with another owner. Handlers took 20 ms. Now 2% of them take up to 2 s.
+
+The second figure in each of those rows is from the same command with both changes. A missing fsync cannot be found this
+way, because killing a process does not drop the page cache.
+
+## What it found in the real system
+
+No run has shown a violation of G1-G5. With leases of 10 minutes, so that a lost hand-out would never be repaired by
+expiry, three runs of 45 s with kills, pauses, cuts and quorum loss drained completely, and no task ran twice.
+
+A fourth such run also stopped workers gracefully during an outage, and left 1,404 tasks waiting. The likely cause: a
+worker that shuts down while it has no connection exits at once, and so never claims or releases the hand-outs that were
+lost with its stream. Their keys then wait for the lease to expire, as after a worker's crash. That delays tasks and
+breaks no guarantee.

@@ -52,10 +52,11 @@ final class Call {
         fail(Problems.create(code, detail));
     }
 
-    /** A retryable error says "not applied" only if that holds for every earlier step too. */
+    /** An error says "not applied" only if that holds for every earlier step too, even if the queue is gone by now. */
     void fail(Problem problem) {
+        boolean claimsNotApplied = problem.getRetryable() || problem.getCode() == ErrorCode.QUEUE_NOT_FOUND;
         answer(
-                isInDoubt && problem.getRetryable()
+                isInDoubt && claimsNotApplied
                         ? Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, problem.getDetail())
                         : Response.newBuilder().setProblem(problem).build());
     }

@@ -34,10 +34,7 @@ final class RepairOperation extends TaskKeyOperation {
                             + conflict);
             return;
         }
-        if (!partition.acceptsTasks()) {
-            reject(ShardResponse.Rejection.PARTITION_OUTDATED);
-            return;
-        }
+
         switch (repair.getAction()) {
             case RETRY -> shard.lifecycle.retryTask(this, task, repair.getReason());
             case REDRIVE -> shard.lifecycle.redriveTask(this, task, repair.getReason());

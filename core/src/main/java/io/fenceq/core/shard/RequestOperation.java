@@ -61,8 +61,10 @@ abstract class RequestOperation extends Operation {
     /** Returns the partition of the request's queue, or rejects the request and returns null. */
     final @Nullable QueuePartition findPartitionOrReject() {
         QueuePartition partition = shard.findPartition(request.getQueueIds(0));
-        if (partition == null) reject(Rejection.PARTITION_OUTDATED);
-        return partition;
+        // A partition that is being deleted may belong to an earlier queue of the same name.
+        if (partition != null && partition.acceptsTasks()) return partition;
+        reject(Rejection.PARTITION_OUTDATED);
+        return null;
     }
 
     @Override

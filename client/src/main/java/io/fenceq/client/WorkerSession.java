@@ -23,8 +23,19 @@ import org.slf4j.LoggerFactory;
  * All methods run on the environment's thread, and neither the handler nor the listener may call them directly.
  */
 public final class WorkerSession {
+    /** The progress of the subscription on the current stream. */
+    private enum SubscriptionState {
+        NONE,
+        ACTIVE,
+        ENDING,
+        ENDED
+    }
+
     private static final Logger logger = LoggerFactory.getLogger(WorkerSession.class);
     private static final long HEARTBEAT_MILLIS = 5_000;
+
+    /** A shutdown lasts until this long after a stream was lost, so that notices of lost hand-outs can arrive. */
+    private static final long RECOVERY_MILLIS = 1_000;
 
     /** The worker takes no new task while it holds this many attempts more than twice its slots. */
     private static final int MAX_EXTRA_ATTEMPTS = 1_000;
@@ -46,10 +57,8 @@ public final class WorkerSession {
     /** Credits granted on the current stream and not yet used. */
     private int unusedCredits;
 
-    /** Whether the current stream can push tasks: from the subscription until the broker confirms its end. */
-    private boolean isSubscribed;
-
-    private boolean isUnsubscribeSent;
+    private SubscriptionState subscriptionState = SubscriptionState.NONE;
+    private long recoveryEndMillis = Long.MIN_VALUE;
     private boolean isStopping;
     private boolean isTerminated;
     private long lastFrameMillis;
@@ -109,7 +118,14 @@ public final class WorkerSession {
     }
 
     private void terminateIfIdle() {
-        if (isStopping && !isSubscribed && attemptsById.isEmpty()) terminate(null);
+        if (isStopping
+                && !mayReceivePush()
+                && attemptsById.isEmpty()
+                && environment.getTimeMillis() >= recoveryEndMillis) terminate(null);
+    }
+
+    private boolean mayReceivePush() {
+        return subscriptionState == SubscriptionState.ACTIVE || subscriptionState == SubscriptionState.ENDING;
     }
 
     private void terminate(@Nullable FenceqException failure) {
@@ -220,9 +236,11 @@ public final class WorkerSession {
 
         @Override
         public void onStreamEnded() {
-            isSubscribed = false;
+            if (mayReceivePush()) {
+                recoveryEndMillis = environment.getTimeMillis() + RECOVERY_MILLIS;
+            }
+            subscriptionState = SubscriptionState.NONE;
             unusedCredits = 0;
-            terminateIfIdle();
         }
 
         @Override
@@ -231,7 +249,8 @@ public final class WorkerSession {
             for (int index = 0; index < frame.getLeaseNoticesCount(); index++)
                 acceptNotice(frame.getLeaseNotices(index));
             startHandlers();
-            if (frame.getUnsubscribed()) onStreamEnded();
+            if (frame.getUnsubscribed()) subscriptionState = SubscriptionState.ENDED;
+            terminateIfIdle();
         }
 
         @Override
@@ -242,12 +261,13 @@ public final class WorkerSession {
 
         @Override
         public boolean fillFrame(ClientFrame.Builder frame) {
-            if (!isSubscribed && !isStopping) {
-                isSubscribed = true;
+            if (subscriptionState == SubscriptionState.NONE) {
+                subscriptionState = SubscriptionState.ACTIVE;
                 frame.setSubscription(subscription.build());
                 subscription.setResumed(true);
-            } else if (isSubscribed && isStopping && !isUnsubscribeSent) {
-                isUnsubscribeSent = true;
+            }
+            if (subscriptionState == SubscriptionState.ACTIVE && isStopping) {
+                subscriptionState = SubscriptionState.ENDING;
                 frame.setUnsubscribe(true);
             }
             int credits = Math.max(0, countGrantableCredits());
@@ -266,6 +286,7 @@ public final class WorkerSession {
         @Override
         public void onTick() {
             if (environment.getTimeMillis() - lastFrameMillis >= HEARTBEAT_MILLIS) connection.scheduleFlush();
+            terminateIfIdle();
         }
     }
 }

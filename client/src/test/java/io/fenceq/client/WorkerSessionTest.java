@@ -283,6 +283,23 @@ class WorkerSessionTest {
     }
 
     @Test
+    void shutdownAwaitsNoticesAfterLostStream() {
+        getStream();
+        session.shutdown();
+        getStream().disconnect();
+        assertTrue(getStream().frames.get(0).getSubscription().getResumed());
+        getStream().deliver(ServerFrame.newBuilder().setUnsubscribed(true));
+        sendNotice(1);
+        Request release = getStream().takeRequest();
+        getStream().accept(release);
+        environment.advance(1_250);
+
+        assertTrue(release.hasReleaseTask());
+        assertEquals(0, getStream().countCredits());
+        assertTrue(session.whenTerminated().isDone());
+    }
+
+    @Test
     void shutdownAbortsAfterItsTimeout() {
         push(1);
         session.shutdown();

@@ -36,8 +36,7 @@ public final class Checkers {
     public Checkers(Scheduler scheduler, SimulatedStore store) {
         this.scheduler = scheduler;
         state = new CommittedState(store.getState(), store.getLayout().getShardCount());
-        // ConsistentRows reads the bodies for DurableEnqueue, which checks that a hand-out's task exists for the
-        // others.
+        // ConsistentRows comes first, because it reads the bodies for DurableEnqueue.
         invariants = List.of(
                 new ConsistentRows(),
                 new DurableEnqueue(state),

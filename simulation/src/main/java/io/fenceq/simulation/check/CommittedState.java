@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.fenceq.core.common.Receipt;
 import io.fenceq.core.proto.KeyRecord;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.RowKeys;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.store.Mutations;
@@ -83,12 +85,20 @@ public final class CommittedState {
         return tasksByTaskKey.size();
     }
 
+    /** A queue that is created again can give a task key its old ID, but then in another shard. */
     @Nullable
-    CommittedTask findTask(String taskKey, long taskId) {
+    CommittedTask findTask(String taskKey, int partition, long taskId) {
         return getTasks(taskKey).stream()
-                .filter(task -> task.taskIds.contains(taskId))
-                .findFirst()
+                .filter(task -> task.taskIds.contains(taskId) && getShard(task.queue, partition).id == task.shard.id)
+                .reduce((earlier, later) -> later)
                 .orElse(null);
+    }
+
+    CommittedTask getHandedOutTask(LeasedTask handOut) {
+        int shard = requireNonNull(Receipt.parse(handOut.getReceipt())).shard();
+        CommittedTask task = shards.get(shard).tasksById.get(handOut.getTaskId());
+        checkInvariant(task != null, "taskKey=%s was handed out before its commit", handOut.getTaskKey());
+        return requireNonNull(task);
     }
 
     long getTenureEpoch(int shard) {

@@ -117,7 +117,7 @@ final class DurableEnqueue implements Invariant {
     }
 
     private void checkSuccess(EnqueueTaskRequest enqueue, EnqueueTaskResponse response) {
-        CommittedTask task = state.findTask(enqueue.getTaskKey(), response.getTaskId());
+        CommittedTask task = state.findTask(enqueue.getTaskKey(), response.getPartition(), response.getTaskId());
         checkInvariant(
                 task != null,
                 "taskKey=%s was confirmed with taskId=%s before its commit",
@@ -127,8 +127,6 @@ final class DurableEnqueue implements Invariant {
                 !hasOtherPayload(requireNonNull(task), enqueue),
                 "an enqueue with another payload was confirmed as %s",
                 task);
-        checkInvariant(
-                state.getShard(task.queue, response.getPartition()).id == task.shard.id, "wrong partition of %s", task);
         checkInvariant(response.getDuplicate() || tasksReportedAsNew.add(task), "%s was reported as new twice", task);
     }
 
@@ -154,14 +152,15 @@ final class DurableEnqueue implements Invariant {
 
     @Override
     public void checkHandOut(String clientName, LeasedTask handOut, boolean isPush) {
-        CommittedTask task = state.findTask(handOut.getTaskKey(), handOut.getTaskId());
-        checkInvariant(task != null, "taskKey=%s was handed out before its commit", handOut.getTaskKey());
+        CommittedTask task = state.getHandedOutTask(handOut);
         TaskBody body = TaskBody.newBuilder()
                 .setPayload(handOut.getPayload())
                 .putAllHeaders(handOut.getHeadersMap())
                 .build();
         checkInvariant(
-                (requireNonNull(task).body == null || Objects.equals(body, task.body))
+                (task.body == null || Objects.equals(body, task.body))
+                        && handOut.getTaskKey().equals(task.taskKey)
+                        && state.getShard(task.queue, handOut.getPartition()).id == task.shard.id
                         && handOut.getQueue().equals(task.queue.getName())
                         && handOut.getOrderingKey().equals(task.key == null ? "" : task.key.orderingKey()),
                 "%s was handed out with other content",

@@ -85,7 +85,7 @@ final class FencedAttempts implements Invariant {
 
     @Override
     public void checkHandOut(String clientName, LeasedTask handOut, boolean isPush) {
-        CommittedTask task = requireNonNull(state.findTask(handOut.getTaskKey(), handOut.getTaskId()));
+        CommittedTask task = state.getHandedOutTask(handOut);
         var id = new AttemptId(task.shard.id, handOut.getTaskId(), handOut.getAttempt());
         checkInvariant(
                 handOut.getAttempt() >= 1 && handOut.getAttempt() <= task.record.getAttempt(),

@@ -46,7 +46,7 @@ final class OperatorControls implements Invariant {
     }
 
     private void checkCancellation(RepairTaskRequest request, TaskStatus status) {
-        CommittedTask task = state.findTask(request.getTaskKey(), status.getTaskId());
+        CommittedTask task = state.findTask(request.getTaskKey(), status.getPartition(), status.getTaskId());
         checkInvariant(
                 task != null && task.record.getState() == TaskState.CANCELLED,
                 "the cancellation of %s was confirmed before its commit",

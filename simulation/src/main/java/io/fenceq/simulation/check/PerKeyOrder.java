@@ -1,7 +1,6 @@
 package io.fenceq.simulation.check;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
-import static java.util.Objects.requireNonNull;
 
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
@@ -35,8 +34,7 @@ final class PerKeyOrder implements Invariant {
 
     @Override
     public void checkHandOut(String clientName, LeasedTask handOut, boolean isPush) {
-        checkNoPredecessor(
-                requireNonNull(state.findTask(handOut.getTaskKey(), handOut.getTaskId())), handOut.getTaskId());
+        checkNoPredecessor(state.getHandedOutTask(handOut), handOut.getTaskId());
     }
 
     private static void checkNoPredecessor(CommittedTask task, long taskId) {

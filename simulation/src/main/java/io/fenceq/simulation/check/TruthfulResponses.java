@@ -114,7 +114,7 @@ final class TruthfulResponses implements Invariant {
                     known);
             if (response.hasProblem()) return;
             TaskStatus status = response.getGetTask();
-            CommittedTask task = state.findTask(query.getTaskKey(), status.getTaskId());
+            CommittedTask task = state.findTask(query.getTaskKey(), status.getPartition(), status.getTaskId());
             checkInvariant(
                     task != null
                             && status.getAttempt() <= task.record.getAttempt()

@@ -1,0 +1,209 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.fenceq.client.AsyncTaskHandler;
+import io.fenceq.client.ClientOptions;
+import io.fenceq.client.WorkerOptions;
+import io.fenceq.client.WorkerSession;
+import io.fenceq.core.BrokerOptions;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.v1.CompleteTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.LeaseTasksRequest;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.simulation.cluster.SimulatedClient;
+import io.fenceq.simulation.cluster.SimulatedCluster;
+import io.fenceq.simulation.runtime.Node;
+import io.fenceq.simulation.runtime.Scheduler;
+import io.fenceq.simulation.runtime.SimulatedStore;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReadOperation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** The steps of a scripted test, on a cluster without random faults. Every invariant is checked throughout. */
+final class Scenario {
+    static final String QUEUE = "payments";
+    static final long LEASE_MILLIS = 5_000;
+    static final long TIMEOUT_NANOS = 30 * SECOND;
+
+    /** ID blocks of 2, no row cache, and index pages of 2 rows. */
+    private static final BrokerOptions OPTIONS = new BrokerOptions(2, 1 << 20, 2, 0, 2, 0, 100, 10_000, 1 << 20, 1_000);
+
+    final Scheduler scheduler = new Scheduler(42, null);
+    final SimulatedCluster cluster;
+    final SimulatedStore store;
+
+    /** Starts two brokers and creates {@link #QUEUE} with a partition in every shard. */
+    Scenario(int shardCount) {
+        cluster = new SimulatedCluster(scheduler, new SimulatedCluster.Topology(2, shardCount, 1, OPTIONS));
+        store = cluster.getStore();
+        runUntil(() -> cluster.isSettled()
+                && cluster.getBrokers().get(0).getCore().getStatus().members().size() == 2);
+        createQueue(getOwner(), shardCount);
+    }
+
+    void createQueue(SimulatedBroker broker, int partitionCount) {
+        Request.Builder request = Request.newBuilder();
+        request.getCreateQueueBuilder()
+                .setQueue(QUEUE)
+                .setOrderingGroup(QUEUE)
+                .setPartitionCount(partitionCount)
+                .getSettingsBuilder()
+                .setLeaseMillis(LEASE_MILLIS);
+        assertTrue(call(broker, request).hasCreateQueue());
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        assertTrue(scheduler.runUntil(condition, TIMEOUT_NANOS), "timeout");
+    }
+
+    LeaseRecord getLease() {
+        return store.getState().getLease(0);
+    }
+
+    /** Returns the broker that holds the lease of shard 0. */
+    SimulatedBroker getOwner() {
+        return cluster.getBroker(getLease().ownerName());
+    }
+
+    SimulatedBroker getOtherBroker() {
+        return cluster.getBrokers().stream()
+                .filter(broker -> !broker.equals(getOwner()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Kills the owner and waits for the takeover. */
+    void crashOwner() {
+        SimulatedBroker owner = getOwner();
+        owner.getNode().kill();
+        awaitTakeover(owner);
+    }
+
+    /** Lets the other broker take over without the owner's knowledge, and returns the stale owner. */
+    SimulatedBroker replaceOwnerSilently() {
+        SimulatedBroker owner = getOwner();
+        store.setMemberEvicted(owner.getNode().getName(), true);
+        awaitTakeover(owner);
+        return owner;
+    }
+
+    void awaitTakeover(SimulatedBroker previousOwner) {
+        runUntil(() -> !getOwner().equals(previousOwner) && getOwner().isSettled());
+    }
+
+    /** Holds back the next {@code count} write requests. Running an element of the result delivers that request. */
+    List<Runnable> holdWrites(int count) {
+        List<Runnable> held = new ArrayList<>();
+        store.setWriteInterceptor((nodeName, operations, delivery) -> held.size() < count && held.add(delivery));
+        return held;
+    }
+
+    /** Holds back every write request of {@code broker}. */
+    List<Runnable> holdWritesOf(SimulatedBroker broker) {
+        List<Runnable> held = new ArrayList<>();
+        store.setWriteInterceptor((nodeName, operations, delivery) ->
+                nodeName.equals(broker.getNode().getName()) && held.add(delivery));
+        return held;
+    }
+
+    /** Holds back the results of the next {@code count} read requests that have an operation of {@code type}. */
+    List<Runnable> holdReadResults(Class<? extends ReadOperation> type, int count) {
+        List<Runnable> held = new ArrayList<>();
+        store.setReadResultInterceptor((nodeName, operations, delivery) ->
+                held.size() < count && operations.stream().anyMatch(type::isInstance) && held.add(delivery));
+        return held;
+    }
+
+    void deliverWithoutReply(Runnable write, SimulatedBroker sender) {
+        cluster.getNetwork().block(SimulatedStore.NAME, sender.getNode().getName());
+        write.run();
+        cluster.getNetwork().unblock(SimulatedStore.NAME, sender.getNode().getName());
+    }
+
+    CompletableFuture<Response> submit(SimulatedBroker broker, Request.Builder request) {
+        return broker.submit("client", request.build());
+    }
+
+    Response await(CompletableFuture<Response> response) {
+        runUntil(response::isDone);
+        return response.join();
+    }
+
+    Response call(SimulatedBroker broker, Request.Builder request) {
+        return await(submit(broker, request));
+    }
+
+    static Request.Builder createEnqueue(String orderingKey, String taskKey) {
+        return Request.newBuilder()
+                .setEnqueueTask(EnqueueTaskRequest.newBuilder()
+                        .setQueue(QUEUE)
+                        .setOrderingKey(orderingKey)
+                        .setTaskKey(taskKey)
+                        .setPayload(ByteString.copyFromUtf8(taskKey)));
+    }
+
+    static Request.Builder createPoll() {
+        return Request.newBuilder().setLeaseTasks(LeaseTasksRequest.newBuilder().addQueues(QUEUE));
+    }
+
+    static Request.Builder createCompletion(LeasedTask task) {
+        return Request.newBuilder()
+                .setCompleteTask(CompleteTaskRequest.newBuilder().setReceipt(task.getReceipt()));
+    }
+
+    @CanIgnoreReturnValue
+    EnqueueTaskResponse enqueueTask(String orderingKey, String taskKey) {
+        Response response = call(getOwner(), createEnqueue(orderingKey, taskKey));
+        assertTrue(response.hasEnqueueTask(), response::toString);
+        return response.getEnqueueTask();
+    }
+
+    /** Returns null if no task is ready. */
+    LeasedTask leaseTask() {
+        Response response = call(getOwner(), createPoll());
+        assertTrue(response.hasLeaseTasks(), response::toString);
+        return Iterables.getOnlyElement(response.getLeaseTasks().getTasksList(), null);
+    }
+
+    /** Completes tasks one at a time until none is left, and returns their task keys in the order of their hand-outs. */
+    List<String> drainTaskKeys() {
+        List<String> taskKeys = new ArrayList<>();
+        for (LeasedTask task = leaseTask(); task != null; task = leaseTask()) {
+            taskKeys.add(task.getTaskKey());
+            assertTrue(call(getOwner(), createCompletion(task)).hasCompleteTask());
+        }
+        assertTrue(cluster.getState().isDrained());
+        return taskKeys;
+    }
+
+    TaskRecord getRecord(String taskKey) {
+        return Iterables.getOnlyElement(cluster.getState().getTasks(taskKey)).getRecord();
+    }
+
+    /** Starts an SDK worker with one slot, connected to {@code broker}, and waits for its subscription. */
+    @CanIgnoreReturnValue
+    Node startWorker(String name, SimulatedBroker broker, AsyncTaskHandler handler) {
+        var client = new SimulatedClient(cluster, name);
+        ClientOptions options = cluster.createClientOptions()
+                .withPreferredAddress(broker.getNode().getName() + ":1");
+        var session = new WorkerSession(
+                client, options, List.of(QUEUE), WorkerOptions.getDefaults().withConcurrency(1), handler);
+        client.execute(session::start);
+        scheduler.runFor(20 * MILLI);
+        return client.getNode();
+    }
+}

@@ -1,0 +1,166 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.Scenario.createEnqueue;
+import static io.fenceq.simulation.Scenario.createPoll;
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.simulation.runtime.SimulatedStore;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.WriteOperation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Races between a write whose outcome is unknown, and what its owner or the next one does meanwhile. */
+class UncertainWriteScenarioTest {
+    private final Scenario scenario = new Scenario(1);
+    private final SimulatedBroker firstOwner = scenario.getOwner();
+
+    @Test
+    void rejectsLateWriteOfPreviousTenureAndPreservesKeyOrder() {
+        List<Runnable> writes = scenario.holdWritesOf(firstOwner);
+        var unused = scenario.submit(firstOwner, createEnqueue("account", "charge"));
+        scenario.runUntil(() -> !writes.isEmpty());
+        scenario.crashOwner();
+        assertFalse(scenario.enqueueTask("account", "charge").getDuplicate());
+        scenario.enqueueTask("account", "refund");
+
+        LeaseRecord before = scenario.getLease();
+        writes.forEach(Runnable::run);
+        assertEquals(before, scenario.getLease());
+        assertEquals(List.of("charge", "refund"), scenario.drainTaskKeys());
+    }
+
+    /** With deduplication, a reader that had passed the late task's ID would lose it for good. */
+    @Test
+    void deliversWriteThatLandsAfterItsTimeoutAndItsSendersExit() {
+        List<Runnable> writes = scenario.holdWritesOf(firstOwner);
+        Response timeout = scenario.call(firstOwner, createEnqueue("account", "charge"));
+        assertEquals(ErrorCode.OUTCOME_UNKNOWN, timeout.getProblem().getCode());
+        firstOwner.getNode().kill();
+        writes.forEach(Runnable::run);
+        scenario.awaitTakeover(firstOwner);
+
+        assertTrue(scenario.enqueueTask("account", "charge").getDuplicate());
+        assertEquals(List.of("charge"), scenario.drainTaskKeys());
+    }
+
+    @Test
+    void resendsLostWriteUnderNextEpochAndIgnoresItsLateCopy() {
+        LeaseRecord before = scenario.getLease();
+        List<Runnable> writes = scenario.holdWrites(1);
+        long startNanos = scenario.scheduler.getTimeNanos();
+        scenario.enqueueTask("account", "charge");
+        assertTrue(
+                scenario.scheduler.getTimeNanos() - startNanos < SimulatedStore.TIMEOUT_NANOS,
+                "the owner awaited the store's timeout");
+        assertTrue(scenario.getLease().epoch() > before.epoch());
+
+        writes.get(0).run();
+        assertEquals(List.of("charge"), scenario.drainTaskKeys());
+        assertEquals(before.tenureEpoch(), scenario.getLease().tenureEpoch());
+    }
+
+    @Test
+    void appliesWriteOnceIfOnlyItsReplyWasLost() {
+        List<Runnable> writes = scenario.holdWrites(1);
+        var enqueue = scenario.submit(firstOwner, createEnqueue("account", "charge"));
+        scenario.runUntil(() -> !writes.isEmpty());
+        scenario.deliverWithoutReply(writes.get(0), firstOwner);
+
+        assertEquals(
+                scenario.getRecord("charge").getTaskId(),
+                scenario.await(enqueue).getEnqueueTask().getTaskId());
+        assertEquals(List.of("charge"), scenario.drainTaskKeys());
+    }
+
+    /** The ID block holds two IDs, so the pipelined commits also span several epochs. */
+    @Test
+    void keepsCommitOrderIfPipelinedWritesArriveInReverse() {
+        List<Runnable> writes = scenario.holdWritesOf(firstOwner);
+        List<String> taskKeys = List.of("first", "second", "third", "fourth", "fifth");
+        for (String taskKey : taskKeys) {
+            var unused = scenario.submit(firstOwner, createEnqueue("account", taskKey));
+            scenario.scheduler.runFor(3 * MILLI);
+        }
+        scenario.holdWrites(0);
+        Collections.reverse(writes);
+        writes.forEach(Runnable::run);
+        scenario.runUntil(() -> scenario.cluster.getState().countTasks() == taskKeys.size());
+
+        assertEquals(taskKeys, scenario.drainTaskKeys());
+    }
+
+    /** A task key that is remembered before its commit would make a retry succeed although no task exists. */
+    @Test
+    void revealsNothingOfUnresolvedWrite() {
+        List<Runnable> writes = scenario.holdWritesOf(firstOwner);
+        List<CompletableFuture<Response>> responses = new ArrayList<>();
+        responses.add(scenario.submit(firstOwner, createEnqueue("account", "charge")));
+        scenario.runUntil(() -> !writes.isEmpty());
+        responses.add(scenario.submit(firstOwner, createEnqueue("account", "charge")));
+        responses.add(scenario.submit(firstOwner, createPoll()));
+        responses.add(scenario.submit(
+                firstOwner,
+                Request.newBuilder().setGetQueue(GetQueueRequest.newBuilder().setQueue(Scenario.QUEUE))));
+        scenario.scheduler.runFor(2 * SECOND);
+        assertTrue(responses.stream().noneMatch(CompletableFuture::isDone));
+
+        scenario.crashOwner();
+        assertFalse(scenario.enqueueTask("account", "charge").getDuplicate());
+    }
+
+    /** An owner that took its own acquisition for a rival's would give the shard up. */
+    @Test
+    void recognizesOwnAcquisitionWhoseReplyWasLost() {
+        SimulatedBroker nextOwner = scenario.getOtherBroker();
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
+            boolean isWinning = operations.get(0) instanceof WriteOperation.AcquireLease acquisition
+                    && acquisition.expectedEpoch() == scenario.getLease().epoch();
+            if (isWinning) scenario.deliverWithoutReply(delivery, nextOwner);
+            return isWinning;
+        });
+        long epoch = scenario.getLease().epoch();
+        scenario.crashOwner();
+
+        assertEquals(epoch + 1, scenario.getLease().tenureEpoch());
+    }
+
+    /** The first read says that the task key is unknown, and arrives after the task has come and gone. */
+    @Test
+    void createsOneTaskIfOutdatedReadArrivesAfterRowWasEvicted() {
+        List<Runnable> reads = scenario.holdReadResults(ReadOperation.Get.class, 1);
+        var first = scenario.submit(firstOwner, createEnqueue("account", "charge"));
+        scenario.runUntil(() -> !reads.isEmpty());
+        scenario.enqueueTask("account", "charge");
+        assertEquals(List.of("charge"), scenario.drainTaskKeys());
+        var retry = scenario.submit(firstOwner, createEnqueue("account", "charge"));
+        reads.get(0).run();
+
+        assertFalse(scenario.await(first).getEnqueueTask().getDuplicate());
+        assertTrue(scenario.await(retry).getEnqueueTask().getDuplicate());
+        assertEquals(List.of(), scenario.drainTaskKeys());
+    }
+
+    @Test
+    void keepsArrivalOrderOfEnqueuesWhoseReadsFinishInReverse() {
+        List<Runnable> reads = scenario.holdReadResults(ReadOperation.Get.class, 1);
+        var unused = scenario.submit(firstOwner, createEnqueue("account", "charge"));
+        scenario.runUntil(() -> !reads.isEmpty());
+        scenario.enqueueTask("account", "refund");
+
+        assertEquals(List.of("charge", "refund"), scenario.drainTaskKeys());
+    }
+}

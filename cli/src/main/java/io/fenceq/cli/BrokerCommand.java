@@ -49,6 +49,9 @@ final class BrokerCommand implements Callable<Integer> {
     int clientThreadCount = BrokerConfig.getDefaultClientThreadCount();
 
     @Mixin
+    ListenPolicy listenPolicy = new ListenPolicy();
+
+    @Mixin
     NodeRunner runner = new NodeRunner();
 
     @Override
@@ -61,6 +64,8 @@ final class BrokerCommand implements Callable<Integer> {
                 advertisedHost,
                 clientThreadCount,
                 BrokerConfig.getDefaultBufferBudgetBytes());
+        listenPolicy.checkUnprotectedAddress(listenAddress, "TLS and tokens");
+        listenPolicy.checkUnprotectedAddress(peerListenAddress, "TLS");
         return runner.runNode(onFatalError -> Broker.start(
                 config, eventLoop -> RaftStoreClient.connect(eventLoop, storeAddresses, name), onFatalError));
     }

@@ -68,11 +68,15 @@ final class StoreCommand implements Callable<Integer> {
     StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
 
     @Mixin
+    ListenPolicy listenPolicy = new ListenPolicy();
+
+    @Mixin
     NodeRunner runner = new NodeRunner();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoreNodeOptions options = createNodeOptions();
+        listenPolicy.checkUnprotectedAddress(options.listenAddress(), "TLS");
         return runner.runNode(onFatalError -> StoreNode.start(options, onFatalError));
     }
 

@@ -1,5 +1,7 @@
 package io.fenceq.broker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -58,7 +60,8 @@ final class ClientServer {
     }
 
     int getPort() {
-        return server.activeLocalPort();
+        // activeLocalPort() throws unless the address is a loopback or wildcard address.
+        return requireNonNull(server.activePort()).localAddress().getPort();
     }
 
     /**

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -18,9 +19,12 @@ import io.fenceq.store.testing.InMemoryCluster;
 import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +109,20 @@ class BrokerLifecycleTest {
                 assertTrue(
                         failure.getMessage().matches("cannot listen on " + used + ": .*in use"), failure.getMessage());
             }
+        }
+    }
+
+    @Test
+    void listensOnAddressThatIsNeitherLoopbackNorWildcard() throws Exception {
+        Optional<String> host = NetworkInterface.networkInterfaces()
+                .flatMap(NetworkInterface::inetAddresses)
+                .filter(address -> address instanceof Inet4Address && !address.isLoopbackAddress())
+                .map(InetAddress::getHostAddress)
+                .findFirst();
+        assumeTrue(host.isPresent(), "this machine has only loopback addresses");
+        var config = new BrokerConfig("a", host.get() + ":0", "127.0.0.1:0", null, 1, BUFFER_BUDGET_BYTES);
+        try (Broker broker = Broker.start(config, eventLoop -> new CompletableFuture<>(), cause -> {})) {
+            assertTrue(broker.getHttpAddress().matches(host.get() + ":[1-9][0-9]*"), broker.getHttpAddress());
         }
     }
 

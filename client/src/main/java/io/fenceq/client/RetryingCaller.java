@@ -55,7 +55,9 @@ final class RetryingCaller {
                 return;
             }
             mayBeApplied |= problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-            if (!problem.getRetryable() || !scheduleRetry(isStreamLost)) {
+            // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
+            boolean isUnsafe = mayBeApplied && (request.hasRepairTask() || request.hasRepairTasks());
+            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(isStreamLost)) {
                 callback.onResult(Response.newBuilder().setProblem(problem).build(), mayBeApplied);
             }
         }

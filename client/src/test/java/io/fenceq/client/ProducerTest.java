@@ -17,6 +17,7 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
@@ -171,6 +172,20 @@ class ProducerTest {
 
         assertEquals(ErrorCode.OUTCOME_UNKNOWN, getFailure(write).getCode());
         assertEquals(ErrorCode.QUEUE_NOT_FOUND, getFailure(read).getCode());
+    }
+
+    @Test
+    void doesNotRepeatRepairWithUnknownOutcome() {
+        var repair = new CompletableFuture<Response>();
+        producer.call(
+                Request.newBuilder()
+                        .setRepairTask(RepairTaskRequest.getDefaultInstance())
+                        .build(),
+                repair);
+        getStream().disconnect();
+
+        assertTrue(getFailure(repair).isOutcomeUnknown());
+        assertEquals(List.of(), getStream().takeRequests());
     }
 
     @Test

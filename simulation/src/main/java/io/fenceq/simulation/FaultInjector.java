@@ -44,6 +44,7 @@ final class FaultInjector {
                 this::pauseNode,
                 this::partitionNodes,
                 this::isolateBroker,
+                this::cutOffClients,
                 this::resetConnection,
                 this::stopStoreGroup,
                 this::evictBroker,
@@ -167,6 +168,17 @@ final class FaultInjector {
         if (scheduler.getRandom().nextBoolean()) blockRoute(name, SimulatedStore.NAME, durationNanos);
         for (SimulatedBroker other : cluster.getBrokers())
             blockRoute(other.getNode().getName(), name, durationNanos);
+    }
+
+    /** The broker goes on pushing tasks to workers that have left, and may not hear of their new streams. */
+    private void cutOffClients() {
+        String name = drawBroker().getName();
+        long durationNanos = scheduler.drawNanos(2 * SECOND, MAX_FAULT_NANOS);
+        for (Node client : workload.getClientNodes()) {
+            blockRoute(name, client.getName(), durationNanos);
+            blockRoute(client.getName(), name, durationNanos);
+        }
+        blockRoute(drawBroker().getName(), name, durationNanos);
     }
 
     private void blockRoute(String from, String to, long durationNanos) {

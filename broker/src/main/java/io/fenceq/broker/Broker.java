@@ -10,6 +10,7 @@ import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.HandshakeException;
 import io.fenceq.transport.Purpose;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -67,6 +68,7 @@ public final class Broker implements AutoCloseable {
         this.coreLoop = coreLoop;
         peerServer = TransportServer.bind(
                 coreLoop.getEventLoop(),
+                TransportSecurity.PLAINTEXT,
                 config.peerListenAddress(),
                 this::getClusterId,
                 config.name(),

@@ -15,6 +15,7 @@ import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.function.Function;
@@ -44,7 +45,8 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
             CoreLoop coreLoop, Handshake local, Member owner, LinkListener<OwnerFrame> listener) {
         PeerLink<OwnerFrame, GatewayFrame> link = new PeerLink<>(coreLoop, OwnerFrame.parser(), null);
         link.listener = listener;
-        link.connection = Connection.connect(coreLoop.getEventLoop(), owner.peerAddress(), local, link);
+        link.connection = Connection.connect(
+                coreLoop.getEventLoop(), TransportSecurity.PLAINTEXT, owner.peerAddress(), local, link);
         return link;
     }
 

@@ -4,6 +4,7 @@ import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -67,6 +68,8 @@ final class BrokerCommand implements Callable<Integer> {
         listenPolicy.checkUnprotectedAddress(listenAddress, "TLS and tokens");
         listenPolicy.checkUnprotectedAddress(peerListenAddress, "TLS");
         return runner.runNode(onFatalError -> Broker.start(
-                config, eventLoop -> RaftStoreClient.connect(eventLoop, storeAddresses, name), onFatalError));
+                config,
+                eventLoop -> RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, storeAddresses, name),
+                onFatalError));
     }
 }

@@ -10,6 +10,7 @@ import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.SlowDisk;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.verification.chaos.FaultyNetwork;
 import io.fenceq.verification.chaos.FaultyNetwork.Greeting;
 import io.fenceq.verification.chaos.FaultyNetwork.GreetingReader;
@@ -155,12 +156,13 @@ final class ChaosCluster implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<NodeStatus> targets = new ArrayList<>();
         for (ClusterNode store : temporary.getCluster().getStores()) {
-            targets.add(StoreAdmin.getStatus(requireNonNull(store.address()), timeout));
+            targets.add(
+                    new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(requireNonNull(store.address()), timeout));
         }
         String address =
                 requireNonNull(temporary.getCluster().findNode(storeName).address());
         while (true) {
-            NodeStatus status = StoreAdmin.getStatus(address, timeout);
+            NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(address, timeout);
             if (targets.stream().allMatch(target -> hasCaughtUp(status, target))) {
                 return;
             }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.transport.TransportSecurity;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -249,8 +250,9 @@ public final class LocalCluster implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
         while (!createClusterFile().isInitialized()) {
             try {
-                StoreAdmin.initializeCluster(
-                        requireNonNull(getStores().get(0).address()), INITIALIZATION_ATTEMPT_TIMEOUT);
+                new StoreAdmin(TransportSecurity.PLAINTEXT)
+                        .initializeCluster(
+                                requireNonNull(getStores().get(0).address()), INITIALIZATION_ATTEMPT_TIMEOUT);
             } catch (IOException e) {
                 checkNoNodeHasExited();
                 if (System.nanoTime() - deadlineNanos > 0) throw e;

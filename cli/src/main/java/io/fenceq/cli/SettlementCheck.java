@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -57,8 +58,8 @@ final class SettlementCheck {
     static @Nullable String findStoreObstacle(List<ClusterNode> stores) throws InterruptedException {
         for (ClusterNode store : stores) {
             try {
-                NodeStatus status =
-                        StoreAdmin.getStatus(requireNonNull(store.address()), Duration.ofMillis(TIMEOUT_MILLIS));
+                NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT)
+                        .getStatus(requireNonNull(store.address()), Duration.ofMillis(TIMEOUT_MILLIS));
                 if (!status.groups().stream().allMatch(group -> group.canServeReads())) {
                     return store.name() + " has not caught up";
                 }

@@ -9,6 +9,7 @@ import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.transport.TransportSecurity;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -49,11 +50,13 @@ final class StartupTraining {
                 .withShardCount(16)
                 .withMemoryBudgetBytes(MEMORY_BUDGET_BYTES);
         BrokerConfig brokerConfig = new BrokerConfig(NAME, "127.0.0.1:0", "127.0.0.1:0", null, 1, MEMORY_BUDGET_BYTES);
-        try (StoreNode unusedStore = StoreNode.start(storeOptions, NodeRunner::haltProcess)) {
-            StoreAdmin.initializeCluster(storeAddress, TIMEOUT);
+        try (StoreNode unusedStore =
+                StoreNode.start(storeOptions, TransportSecurity.PLAINTEXT, NodeRunner::haltProcess)) {
+            new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(storeAddress, TIMEOUT);
             try (Broker broker = Broker.start(
                             brokerConfig,
-                            eventLoop -> RaftStoreClient.connect(eventLoop, List.of(storeAddress), NAME),
+                            eventLoop -> RaftStoreClient.connect(
+                                    eventLoop, TransportSecurity.PLAINTEXT, List.of(storeAddress), NAME),
                             NodeRunner::haltProcess);
                     FenceqClient client = FenceqClient.connect(broker.getHttpAddress())) {
                 client.createQueue(NAME, NAME);

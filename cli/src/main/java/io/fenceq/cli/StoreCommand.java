@@ -6,6 +6,7 @@ import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.state.StorageResources;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +78,7 @@ final class StoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         StoreNodeOptions options = createNodeOptions();
         listenPolicy.checkUnprotectedAddress(options.listenAddress(), "TLS");
-        return runner.runNode(onFatalError -> StoreNode.start(options, onFatalError));
+        return runner.runNode(onFatalError -> StoreNode.start(options, TransportSecurity.PLAINTEXT, onFatalError));
     }
 
     private StoreNodeOptions createNodeOptions() {
@@ -105,7 +106,7 @@ final class StoreCommand implements Callable<Integer> {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            StoreAdmin.initializeCluster(address, Duration.ofSeconds(timeoutSeconds));
+            new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, Duration.ofSeconds(timeoutSeconds));
             System.out.println("The cluster is initialized.");
             return 0;
         }
@@ -129,11 +130,16 @@ final class StoreCommand implements Callable<Integer> {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            StoreAdmin.getStatus(address, STATUS_TIMEOUT); // Reports a wrong address early.
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .getStatus(address, STATUS_TIMEOUT); // Reports a wrong address early.
             if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
-                StoreAdmin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
+                new StoreAdmin(TransportSecurity.PLAINTEXT)
+                        .changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
             }
-            StoreAdmin.getStatus(address, STATUS_TIMEOUT).replicaNames().forEach(System.out::println);
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .getStatus(address, STATUS_TIMEOUT)
+                    .replicaNames()
+                    .forEach(System.out::println);
             return 0;
         }
     }

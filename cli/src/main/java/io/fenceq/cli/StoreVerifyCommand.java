@@ -3,6 +3,7 @@ package io.fenceq.cli;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -26,10 +27,11 @@ final class StoreVerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        NodeStatus status = StoreAdmin.getStatus(addresses.get(0), STATUS_TIMEOUT);
+        NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(addresses.get(0), STATUS_TIMEOUT);
         List<String> replicaNames = status.replicaNames();
         for (int group = 0; group < status.groups().size(); group++) {
-            ChecksumReport report = StoreAdmin.compareChecksums(addresses, group, Duration.ofSeconds(timeoutSeconds));
+            ChecksumReport report = new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .compareChecksums(addresses, group, Duration.ofSeconds(timeoutSeconds));
             if (report.hasMismatch()) {
                 throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
                         + new TreeMap<>(report.checksumByNode()));

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -61,12 +62,13 @@ final class TemporaryCluster implements AutoCloseable {
 
     /** Returns the store node that leads the first Raft group. */
     String findStoreLeaderName() throws IOException, InterruptedException {
-        return StoreAdmin.findLeaderName(getStoreAddresses(), 0, STORE_TIMEOUT);
+        return new StoreAdmin(TransportSecurity.PLAINTEXT).findLeaderName(getStoreAddresses(), 0, STORE_TIMEOUT);
     }
 
     /** Throws unless all replicas of the first Raft group have the same state at one log index. */
     void checkReplicasAgree() throws IOException, InterruptedException {
-        ChecksumReport report = StoreAdmin.compareChecksums(getStoreAddresses(), 0, STORE_TIMEOUT);
+        ChecksumReport report =
+                new StoreAdmin(TransportSecurity.PLAINTEXT).compareChecksums(getStoreAddresses(), 0, STORE_TIMEOUT);
         if (report.hasMismatch() || report.checksumByNode().size() < NODE_COUNT_PER_ROLE) {
             throw new IOException(
                     "expected " + NODE_COUNT_PER_ROLE + " replicas with equal checksums, but got " + report);

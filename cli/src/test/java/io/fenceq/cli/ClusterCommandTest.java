@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.io.MoreFiles;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -73,7 +74,9 @@ class ClusterCommandTest {
                 .start();
         assertEquals(
                 Handshake.UNKNOWN_CLUSTER_ID,
-                StoreAdmin.getStatus(store.address(), TIMEOUT).clusterId());
+                new StoreAdmin(TransportSecurity.PLAINTEXT)
+                        .getStatus(store.address(), TIMEOUT)
+                        .clusterId());
         assertStopsNodes(1);
         assertEquals(0, restarted.waitFor());
     }

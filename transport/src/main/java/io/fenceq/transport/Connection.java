@@ -52,6 +52,7 @@ public final class Connection {
     private long bytesBeforeOpen;
     private @Nullable Channel channel;
     private @Nullable Handshake peer;
+    private String peerIdentity = "";
     private boolean isFlushScheduled;
     private boolean isClosed;
 
@@ -65,11 +66,18 @@ public final class Connection {
      * transmitted after the handshake. {@code eventLoop} comes from {@link EventLoops}.
      */
     public static Connection connect(
-            EventLoop eventLoop, String address, Handshake local, ConnectionListener listener) {
+            EventLoop eventLoop,
+            TransportSecurity security,
+            String address,
+            Handshake local,
+            ConnectionListener listener) {
         HostAndPort parsedAddress = Addresses.parseAddress(address);
         Connection connection = new Connection(eventLoop, listener);
         CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(parsedAddress), RESOLVER)
-                .thenAcceptAsync(resolved -> connection.connectChannel(resolved, local), eventLoop);
+                .thenAcceptAsync(
+                        resolved -> connection.connectChannel(
+                                resolved, connection.new ClientHandshakeHandler(security, parsedAddress, local)),
+                        eventLoop);
         return connection;
     }
 
@@ -80,6 +88,11 @@ public final class Connection {
     /** Returns the peer's handshake, which is known from {@link ConnectionListener#onOpen} on. */
     public Handshake getPeer() {
         return requireNonNull(peer, "the handshake is not complete");
+    }
+
+    /** Returns the subject of an open connection's peer certificate, or "anonymous" without TLS. */
+    public String getPeerIdentity() {
+        return peerIdentity;
     }
 
     /** Returns whether the handshake succeeded and the connection has not been closed. */
@@ -148,7 +161,7 @@ public final class Connection {
         return openChannel.isActive() ? WRITABLE_BYTES.low() + openChannel.bytesBeforeWritable() : 0;
     }
 
-    private void connectChannel(InetSocketAddress address, Handshake local) {
+    private void connectChannel(InetSocketAddress address, ClientHandshakeHandler handler) {
         if (isClosed) return;
         if (address.isUnresolved()) {
             closeWithReason("unknown host " + address.getHostString());
@@ -158,19 +171,20 @@ public final class Connection {
                 .group(eventLoop)
                 .channel(EventLoops.getSocketChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(new ClientHandshakeHandler(local))
+                .handler(handler)
                 .connect(address);
         channel = connected.channel();
         connected.addListener(result -> {
             if (result.isSuccess()) {
-                connected.channel().writeAndFlush(local.encode());
+                connected.channel().writeAndFlush(handler.local.encode());
             } else {
                 closeWithReason(describe(result.cause()));
             }
         });
     }
 
-    void open(Channel openChannel, Handshake peerHandshake) {
+    void open(Channel openChannel, Handshake peerHandshake, String identity) {
+        peerIdentity = identity;
         channel = openChannel;
         peer = peerHandshake;
         openChannel.config().setAllocator(Frames.ALLOCATOR).setWriteBufferWaterMark(WRITABLE_BYTES);
@@ -208,17 +222,18 @@ public final class Connection {
     private final class ClientHandshakeHandler extends HandshakeHandler {
         private final Handshake local;
 
-        ClientHandshakeHandler(Handshake local) {
+        ClientHandshakeHandler(TransportSecurity security, HostAndPort address, Handshake local) {
+            super(security, address);
             this.local = local;
         }
 
         @Override
-        void onHandshake(Channel openChannel, Handshake peerHandshake) throws HandshakeException {
+        void onHandshake(Channel openChannel, Handshake peerHandshake, String identity) throws HandshakeException {
             if (peerHandshake.isOfAnotherCluster(local.clusterId())) {
                 throw new HandshakeException(
                         "the peer has clusterId " + peerHandshake.clusterId() + ", expected " + local.clusterId());
             }
-            if (!isClosed) open(openChannel, peerHandshake);
+            if (!isClosed) open(openChannel, peerHandshake, identity);
         }
 
         @Override

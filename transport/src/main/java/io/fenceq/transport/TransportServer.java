@@ -45,13 +45,23 @@ public final class TransportServer implements AutoCloseable {
      * @throws IOException with a one-line message if the address cannot be bound
      */
     public static TransportServer bind(
-            EventLoop eventLoop, String address, LongSupplier clusterId, String nodeName, Acceptor acceptor)
+            EventLoop eventLoop,
+            TransportSecurity security,
+            String address,
+            LongSupplier clusterId,
+            String nodeName,
+            Acceptor acceptor)
             throws IOException {
-        return new TransportServer(eventLoop, address, clusterId, nodeName, acceptor);
+        return new TransportServer(eventLoop, security, address, clusterId, nodeName, acceptor);
     }
 
     private TransportServer(
-            EventLoop eventLoop, String address, LongSupplier clusterId, String nodeName, Acceptor acceptor)
+            EventLoop eventLoop,
+            TransportSecurity security,
+            String address,
+            LongSupplier clusterId,
+            String nodeName,
+            Acceptor acceptor)
             throws IOException {
         this.clusterId = clusterId;
         this.nodeName = nodeName;
@@ -70,7 +80,7 @@ public final class TransportServer implements AutoCloseable {
                             return;
                         }
                         acceptedChannels.add(channel);
-                        channel.pipeline().addLast(new ServerHandshakeHandler());
+                        channel.pipeline().addLast(new ServerHandshakeHandler(security));
                     }
                 })
                 .bind(resolved)
@@ -94,8 +104,12 @@ public final class TransportServer implements AutoCloseable {
     }
 
     private final class ServerHandshakeHandler extends HandshakeHandler {
+        ServerHandshakeHandler(TransportSecurity security) {
+            super(security, null);
+        }
+
         @Override
-        void onHandshake(Channel channel, Handshake peer) throws HandshakeException {
+        void onHandshake(Channel channel, Handshake peer, String peerIdentity) throws HandshakeException {
             long localClusterId = clusterId.getAsLong();
             if (peer.isOfAnotherCluster(localClusterId)) {
                 throw new HandshakeException(
@@ -111,7 +125,8 @@ public final class TransportServer implements AutoCloseable {
                             .addListener(registered -> {
                                 if (!registered.isSuccess() || !channel.isActive()) return;
                                 channel.writeAndFlush(reply.encode());
-                                new Connection(assignment.eventLoop(), assignment.listener()).open(channel, peer);
+                                new Connection(assignment.eventLoop(), assignment.listener())
+                                        .open(channel, peer, peerIdentity);
                             }));
         }
 

@@ -33,10 +33,11 @@ class ConnectionTest {
 
     @BeforeEach
     void startServer() throws IOException {
-        server = TransportServer.bind(acceptLoop, "127.0.0.1:0", () -> CLUSTER_ID, "server", peer -> {
-            if (peer.purpose() == Purpose.BROKER_PEER) throw new HandshakeException("not a broker");
-            return new TransportServer.Assignment(echoLoop, new EchoListener());
-        });
+        server = TransportServer.bind(
+                acceptLoop, TransportSecurity.PLAINTEXT, "127.0.0.1:0", () -> CLUSTER_ID, "server", peer -> {
+                    if (peer.purpose() == Purpose.BROKER_PEER) throw new HandshakeException("not a broker");
+                    return new TransportServer.Assignment(echoLoop, new EchoListener());
+                });
     }
 
     @AfterEach
@@ -123,28 +124,34 @@ class ConnectionTest {
         String address = "127.0.0.1:" + server.getPort();
         IOException failure = assertThrows(
                 IOException.class,
-                () -> TransportServer.bind(acceptLoop, address, () -> CLUSTER_ID, "other", peer -> null));
+                () -> TransportServer.bind(
+                        acceptLoop, TransportSecurity.PLAINTEXT, address, () -> CLUSTER_ID, "other", peer -> null));
         assertTrue(failure.getMessage().matches("cannot listen on " + address + ": .*in use"), failure.getMessage());
     }
 
     private Connection connect(Purpose purpose, long clusterId) {
         Handshake handshake = new Handshake(purpose, 0, clusterId, "client");
-        return Connection.connect(clientLoop, "127.0.0.1:" + server.getPort(), handshake, new ConnectionListener() {
-            @Override
-            public void onOpen(Connection connection) {
-                clientEvents.add("open " + connection.getPeer().nodeName());
-            }
+        return Connection.connect(
+                clientLoop,
+                TransportSecurity.PLAINTEXT,
+                "127.0.0.1:" + server.getPort(),
+                handshake,
+                new ConnectionListener() {
+                    @Override
+                    public void onOpen(Connection connection) {
+                        clientEvents.add("open " + connection.getPeer().nodeName());
+                    }
 
-            @Override
-            public void onFrame(Connection connection, ByteBuf frame) {
-                clientEvents.add("frame " + frame.readableBytes());
-            }
+                    @Override
+                    public void onFrame(Connection connection, ByteBuf frame) {
+                        clientEvents.add("frame " + frame.readableBytes());
+                    }
 
-            @Override
-            public void onClose(Connection connection, String reason) {
-                clientEvents.add("close " + reason);
-            }
-        });
+                    @Override
+                    public void onClose(Connection connection, String reason) {
+                        clientEvents.add("close " + reason);
+                    }
+                });
     }
 
     private final class EchoListener implements ConnectionListener {

@@ -11,6 +11,7 @@ import io.fenceq.store.raft.state.GroupStateMachine;
 import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.HandshakeException;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -43,10 +44,11 @@ public final class StoreNode implements AutoCloseable {
      * @param onFatalError called, on any thread, after a disk error or corrupt data; the process should then exit
      * @throws IOException with a one-line message, for example if the port or the directory is in use
      */
-    public static StoreNode start(StoreNodeOptions options, Consumer<Throwable> onFatalError) throws IOException {
+    public static StoreNode start(
+            StoreNodeOptions options, TransportSecurity security, Consumer<Throwable> onFatalError) throws IOException {
         StoreNode node = new StoreNode();
         try {
-            node.openResources(options, onFatalError);
+            node.openResources(options, security, onFatalError);
             return node;
         } catch (IOException | RuntimeException e) {
             node.close();
@@ -66,7 +68,8 @@ public final class StoreNode implements AutoCloseable {
         }
     }
 
-    private void openResources(StoreNodeOptions options, Consumer<Throwable> onFatalError) throws IOException {
+    private void openResources(StoreNodeOptions options, TransportSecurity security, Consumer<Throwable> onFatalError)
+            throws IOException {
         Path path = options.dataDirectory();
         DataDirectory directory = addResource(DataDirectory.lock(path));
         StorageResources storage =
@@ -83,7 +86,8 @@ public final class StoreNode implements AutoCloseable {
                 options.nodeName(),
                 options.addressByNodeName(),
                 options.groupCount(),
-                "shardCount=" + options.shardCount());
+                "shardCount=" + options.shardCount(),
+                security);
         ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
                 consensusOptions, states, Collections.nCopies(states.size(), eventLoop), onFatalError));
 
@@ -98,6 +102,7 @@ public final class StoreNode implements AutoCloseable {
         StoreServer server = addResource(new StoreServer(eventLoop, host, groups, options.writeTimeouts()));
         addResource(TransportServer.bind(
                 eventLoop,
+                security,
                 options.listenAddress(),
                 host::getClusterId,
                 options.nodeName(),

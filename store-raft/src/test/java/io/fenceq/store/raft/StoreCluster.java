@@ -4,6 +4,7 @@ import io.fenceq.store.Store;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,7 +54,8 @@ final class StoreCluster implements AutoCloseable {
 
     void startAndInitialize() throws IOException, InterruptedException {
         for (String name : NODE_NAMES) startNode(name);
-        StoreAdmin.initializeCluster(getAddresses().get(0), TIMEOUT);
+        new StoreAdmin(TransportSecurity.PLAINTEXT)
+                .initializeCluster(getAddresses().get(0), TIMEOUT);
     }
 
     StoreNodeOptions getOptions(String name) {
@@ -93,7 +95,7 @@ final class StoreCluster implements AutoCloseable {
     }
 
     void startNode(String name) throws IOException {
-        runningNodes.put(name, StoreNode.start(getOptions(name), fatalErrors::add));
+        runningNodes.put(name, StoreNode.start(getOptions(name), TransportSecurity.PLAINTEXT, fatalErrors::add));
     }
 
     void stopNode(String name) {
@@ -101,7 +103,8 @@ final class StoreCluster implements AutoCloseable {
     }
 
     Store connect() throws Exception {
-        return RaftStoreClient.connect(clientLoop, getAddresses(), "test").get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        return RaftStoreClient.connect(clientLoop, TransportSecurity.PLAINTEXT, getAddresses(), "test")
+                .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     @Override
@@ -123,6 +126,7 @@ final class StoreCluster implements AutoCloseable {
             }
             StoreNode.start(
                     createOptions(Path.of(arguments[0]), arguments[1], addressByName),
+                    TransportSecurity.PLAINTEXT,
                     error -> Runtime.getRuntime().halt(1));
             System.in.transferTo(OutputStream.nullOutputStream());
             Runtime.getRuntime().halt(0);

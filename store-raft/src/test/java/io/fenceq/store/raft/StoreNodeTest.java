@@ -20,6 +20,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,12 +46,14 @@ class StoreNodeTest {
     void keepsCommitsAndRaisesViewVersionsAcrossALeaderKillAndAKillOfAllNodes() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             for (String name : NODE_NAMES) cluster.startProcess(name);
-            StoreAdmin.initializeCluster(cluster.getAddresses().get(0), TIMEOUT);
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .initializeCluster(cluster.getAddresses().get(0), TIMEOUT);
             BlockingStore store = connectAndAcquire(cluster);
             commitRows(store, 20);
             long firstVersion = store.sendHeartbeatsUntil(MEMBER, view -> true).version();
 
-            String leaderName = StoreAdmin.findLeaderName(cluster.getAddresses(), 0, TIMEOUT);
+            String leaderName =
+                    new StoreAdmin(TransportSecurity.PLAINTEXT).findLeaderName(cluster.getAddresses(), 0, TIMEOUT);
             cluster.killProcess(leaderName);
             commitRows(store, 20);
             long secondVersion = store.sendHeartbeatsUntil(MEMBER, view -> true).version();
@@ -97,21 +100,25 @@ class StoreNodeTest {
             }
             cluster.startNode("store-3");
             List<String> addresses = cluster.getAddresses();
-            StoreAdmin.changeReplicas(addresses.get(1), Set.of("store-3"), Set.of("store-0"), TIMEOUT);
-            ChecksumReport report = StoreAdmin.compareChecksums(addresses, 0, TIMEOUT);
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .changeReplicas(addresses.get(1), Set.of("store-3"), Set.of("store-0"), TIMEOUT);
+            ChecksumReport report = new StoreAdmin(TransportSecurity.PLAINTEXT).compareChecksums(addresses, 0, TIMEOUT);
             assertEquals(
                     Set.of("store-1", "store-2", "store-3"),
                     report.checksumByNode().keySet());
             assertFalse(report.hasMismatch());
 
             cluster.startNode("store-4");
-            StoreAdmin.changeReplicas(addresses.get(3), Set.of("store-4"), Set.of("store-1", "store-2"), TIMEOUT);
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .changeReplicas(addresses.get(3), Set.of("store-4"), Set.of("store-1", "store-2"), TIMEOUT);
             for (String name : NODE_NAMES) cluster.stopNode(name);
             commitRows(store, 5);
             assertAllRowsPresent(store);
             assertEquals(
                     List.of("store-3", "store-4"),
-                    StoreAdmin.getStatus(addresses.get(3), TIMEOUT).replicaNames());
+                    new StoreAdmin(TransportSecurity.PLAINTEXT)
+                            .getStatus(addresses.get(3), TIMEOUT)
+                            .replicaNames());
         }
     }
 
@@ -121,8 +128,15 @@ class StoreNodeTest {
             cluster.startNode("store-0");
             cluster.startNode("store-1");
             String address = cluster.getAddresses().get(0);
-            assertThrows(IOException.class, () -> StoreAdmin.initializeCluster(address, Duration.ofSeconds(1)));
-            assertEquals(0, StoreAdmin.getStatus(address, TIMEOUT).clusterId());
+            assertThrows(
+                    IOException.class,
+                    () -> new StoreAdmin(TransportSecurity.PLAINTEXT)
+                            .initializeCluster(address, Duration.ofSeconds(1)));
+            assertEquals(
+                    0,
+                    new StoreAdmin(TransportSecurity.PLAINTEXT)
+                            .getStatus(address, TIMEOUT)
+                            .clusterId());
         }
     }
 
@@ -147,7 +161,8 @@ class StoreNodeTest {
     }
 
     private static void assertStartFails(StoreNodeOptions options, String expectedText) {
-        String message = assertThrows(IOException.class, () -> StoreNode.start(options, error -> {}))
+        String message = assertThrows(
+                        IOException.class, () -> StoreNode.start(options, TransportSecurity.PLAINTEXT, error -> {}))
                 .getMessage();
         assertTrue(message.contains(expectedText) && !message.contains("\n"), message);
     }

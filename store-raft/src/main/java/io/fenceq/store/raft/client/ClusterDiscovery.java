@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceq.store.Store;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.util.HashSet;
 import java.util.List;
@@ -22,26 +23,30 @@ final class ClusterDiscovery {
     private final CompletableFuture<Store> result = new CompletableFuture<>();
     private final Set<String> seedsWithoutFailure;
     private final EventLoop eventLoop;
+    private final TransportSecurity security;
     private final String clientName;
     private final Function<ClusterDescription, Store> storeFactory;
 
     private ClusterDiscovery(
             EventLoop eventLoop,
+            TransportSecurity security,
             List<String> seedAddresses,
             String clientName,
             Function<ClusterDescription, Store> storeFactory) {
         this.seedsWithoutFailure = new HashSet<>(seedAddresses);
         this.eventLoop = eventLoop;
+        this.security = security;
         this.clientName = clientName;
         this.storeFactory = storeFactory;
     }
 
     static CompletableFuture<Store> discoverStore(
             EventLoop eventLoop,
+            TransportSecurity security,
             List<String> seedAddresses,
             String clientName,
             Function<ClusterDescription, Store> storeFactory) {
-        ClusterDiscovery discovery = new ClusterDiscovery(eventLoop, seedAddresses, clientName, storeFactory);
+        ClusterDiscovery discovery = new ClusterDiscovery(eventLoop, security, seedAddresses, clientName, storeFactory);
         seedAddresses.forEach(address -> eventLoop.execute(() -> discovery.askSeed(address)));
         return discovery.result;
     }
@@ -50,6 +55,7 @@ final class ClusterDiscovery {
         if (result.isDone()) return;
         SingleCall.sendRequest(
                         eventLoop,
+                        security,
                         address,
                         clientName,
                         SingleCall.Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))

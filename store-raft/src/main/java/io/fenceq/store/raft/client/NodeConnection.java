@@ -5,6 +5,7 @@ import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -30,6 +31,7 @@ final class NodeConnection implements ConnectionListener {
     }
 
     private final EventLoop eventLoop;
+    private final TransportSecurity security;
     private final String address;
     private final Handshake handshake;
     private final Listener listener;
@@ -38,8 +40,10 @@ final class NodeConnection implements ConnectionListener {
     private String condition = "connecting";
     private long idleMillis = RECONNECT_DELAY_MILLIS;
 
-    NodeConnection(EventLoop eventLoop, String address, Handshake handshake, Listener listener) {
+    NodeConnection(
+            EventLoop eventLoop, TransportSecurity security, String address, Handshake handshake, Listener listener) {
         this.eventLoop = eventLoop;
+        this.security = security;
         this.address = address;
         this.handshake = handshake;
         this.listener = listener;
@@ -76,7 +80,7 @@ final class NodeConnection implements ConnectionListener {
         if (connection == null) {
             if (idleMillis < RECONNECT_DELAY_MILLIS) return;
             idleMillis = 0;
-            connection = Connection.connect(eventLoop, address, handshake, this);
+            connection = Connection.connect(eventLoop, security, address, handshake, this);
         } else if (idleMillis >= SILENCE_TIMEOUT_MILLIS) {
             disconnect("no reply within " + SILENCE_TIMEOUT_MILLIS + " ms");
         } else if (idleMillis % PING_INTERVAL_MILLIS == 0) {

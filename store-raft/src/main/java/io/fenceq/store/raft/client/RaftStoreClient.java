@@ -19,6 +19,7 @@ import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -72,14 +73,20 @@ public final class RaftStoreClient implements Store {
      *
      * @throws IllegalArgumentException if there is no address, or one is malformed
      */
-    public static CompletableFuture<Store> connect(EventLoop eventLoop, List<String> seedAddresses, String clientName) {
+    public static CompletableFuture<Store> connect(
+            EventLoop eventLoop, TransportSecurity security, List<String> seedAddresses, String clientName) {
         if (seedAddresses.isEmpty()) throw new IllegalArgumentException("at least one store address is required");
         seedAddresses.forEach(Addresses::parseAddress);
         return ClusterDiscovery.discoverStore(
-                eventLoop, seedAddresses, clientName, cluster -> new RaftStoreClient(eventLoop, cluster, clientName));
+                eventLoop,
+                security,
+                seedAddresses,
+                clientName,
+                cluster -> new RaftStoreClient(eventLoop, security, cluster, clientName));
     }
 
-    private RaftStoreClient(EventLoop eventLoop, ClusterDescription cluster, String clientName) {
+    private RaftStoreClient(
+            EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster, String clientName) {
         this.eventLoop = eventLoop;
         layout = cluster.layout();
         Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, layout.clusterId(), clientName);
@@ -87,7 +94,7 @@ public final class RaftStoreClient implements Store {
         router = new LeaderRouter(
                 layout.groupCount(),
                 cluster.replicaAddresses(),
-                address -> new NodeConnection(eventLoop, address, handshake, listener));
+                address -> new NodeConnection(eventLoop, security, address, handshake, listener));
         ticker = eventLoop.scheduleWithFixedDelay(this::tick, 0, NodeConnection.TICK_MILLIS, MILLISECONDS);
     }
 

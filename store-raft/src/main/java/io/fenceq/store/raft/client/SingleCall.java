@@ -8,6 +8,7 @@ import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -42,10 +43,10 @@ final class SingleCall<T> implements ConnectionListener {
     /** The result completes on {@code eventLoop}; a failure is an {@link IOException} with a one-line message. */
     @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
     static <T> CompletableFuture<T> sendRequest(
-            EventLoop eventLoop, String address, String clientName, Request<T> request) {
+            EventLoop eventLoop, TransportSecurity security, String address, String clientName, Request<T> request) {
         SingleCall<T> call = new SingleCall<>(address, request.resultDecoder());
         Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, Handshake.UNKNOWN_CLUSTER_ID, clientName);
-        Connection connection = Connection.connect(eventLoop, address, handshake, call);
+        Connection connection = Connection.connect(eventLoop, security, address, handshake, call);
         ByteBuf frame = Messages.startFrame(request.type(), REQUEST_ID);
         request.bodyEncoder().accept(frame);
         connection.send(frame);

@@ -11,6 +11,7 @@ import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Frames;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -37,14 +38,18 @@ public final class StoreAdmin {
 
     private static final String CLIENT_NAME = "admin";
 
-    private StoreAdmin() {}
+    private final TransportSecurity security;
+
+    public StoreAdmin(TransportSecurity security) {
+        this.security = security;
+    }
 
     /** Creates the cluster once all of its nodes are running and empty. Does nothing if the node has a cluster. */
-    public static void initializeCluster(String address, Duration timeout) throws IOException, InterruptedException {
+    public void initializeCluster(String address, Duration timeout) throws IOException, InterruptedException {
         callNode(address, Request.withoutBody(Messages.INITIALIZE_CLUSTER, body -> true), timeout);
     }
 
-    public static NodeStatus getStatus(String address, Duration timeout) throws IOException, InterruptedException {
+    public NodeStatus getStatus(String address, Duration timeout) throws IOException, InterruptedException {
         return callNode(address, Request.withoutBody(Messages.GET_STATUS, NodeStatus::decode), timeout);
     }
 
@@ -52,15 +57,14 @@ public final class StoreAdmin {
      * Adds and removes replicas in every group, through the current replica at {@code address}. An added node must be
      * running, and it and the current replicas must have each other's addresses in their options.
      */
-    public static void changeReplicas(
-            String address, Set<String> addedNames, Set<String> removedNames, Duration timeout)
+    public void changeReplicas(String address, Set<String> addedNames, Set<String> removedNames, Duration timeout)
             throws IOException, InterruptedException {
         Consumer<ByteBuf> encoder = body -> Lists.writeStrings(Lists.writeStrings(body, addedNames), removedNames);
         callNode(address, new Request<>(Messages.CHANGE_REPLICAS, encoder, body -> true, timeout), timeout);
     }
 
     /** Returns the name of the first node among {@code addresses} to report that it leads {@code group}. */
-    public static String findLeaderName(List<String> addresses, int group, Duration timeout)
+    public String findLeaderName(List<String> addresses, int group, Duration timeout)
             throws IOException, InterruptedException {
         Request<NodeStatus> request =
                 new Request<>(Messages.GET_STATUS, body -> {}, NodeStatus::decode, LEADER_STATUS_TIMEOUT);
@@ -68,19 +72,19 @@ public final class StoreAdmin {
                 timeout,
                 loop -> getFirstResult(
                         addresses,
-                        address -> SingleCall.sendRequest(loop, address, CLIENT_NAME, request)
+                        address -> SingleCall.sendRequest(loop, security, address, CLIENT_NAME, request)
                                 .thenCompose(status -> requireLeader(status, group))));
     }
 
     /** Makes the leader of {@code group}, among {@code addresses}, compare the replicas' whole state at one log index. */
-    public static ChecksumReport compareChecksums(List<String> addresses, int group, Duration timeout)
+    public ChecksumReport compareChecksums(List<String> addresses, int group, Duration timeout)
             throws IOException, InterruptedException {
         Request<ChecksumReport> request = new Request<>(
                 Messages.COMPARE_CHECKSUMS, body -> body.writeInt(group), StoreAdmin::decodeChecksums, timeout);
         return retryUntilTimeout(
                 timeout,
                 loop -> getFirstResult(
-                        addresses, address -> SingleCall.sendRequest(loop, address, CLIENT_NAME, request)));
+                        addresses, address -> SingleCall.sendRequest(loop, security, address, CLIENT_NAME, request)));
     }
 
     private static CompletableFuture<String> requireLeader(NodeStatus status, int group) {
@@ -114,9 +118,10 @@ public final class StoreAdmin {
         return firstResult;
     }
 
-    private static <T> T callNode(String address, Request<T> request, Duration timeout)
+    private <T> T callNode(String address, Request<T> request, Duration timeout)
             throws IOException, InterruptedException {
-        return retryUntilTimeout(timeout, loop -> SingleCall.sendRequest(loop, address, CLIENT_NAME, request));
+        return retryUntilTimeout(
+                timeout, loop -> SingleCall.sendRequest(loop, security, address, CLIENT_NAME, request));
     }
 
     private static <T> T retryUntilTimeout(Duration timeout, Function<EventLoop, CompletableFuture<T>> attempt)

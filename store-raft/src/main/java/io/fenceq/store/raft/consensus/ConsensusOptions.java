@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.consensus;
 
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.TransportSecurity;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -13,7 +14,12 @@ import java.util.Map;
  *     {@code groupCount} differs from its cluster's is refused
  */
 public record ConsensusOptions(
-        Path directory, String nodeName, Map<String, String> peers, int groupCount, String clusterSettings) {
+        Path directory,
+        String nodeName,
+        Map<String, String> peers,
+        int groupCount,
+        String clusterSettings,
+        TransportSecurity security) {
     public ConsensusOptions {
         peers = Map.copyOf(peers);
         peers.forEach((name, address) -> {

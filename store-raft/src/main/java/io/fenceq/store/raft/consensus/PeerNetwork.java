@@ -95,7 +95,7 @@ final class PeerNetwork implements ConnectionListener {
     Connection connect(String address, Peer peer) {
         Handshake handshake =
                 new Handshake(Purpose.RAFT, context.group(), context.identity().getClusterId(), context.getNodeName());
-        return Connection.connect(context.eventLoop(), address, handshake, peer);
+        return Connection.connect(context.eventLoop(), context.options().security(), address, handshake, peer);
     }
 
     /** May be called on any thread. */

@@ -21,6 +21,7 @@ import io.fenceq.store.testing.InMemoryState;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -147,7 +148,8 @@ class RaftStoreClientTest {
     void waitsForInitialization() throws Exception {
         startNodes(WriteTimeouts.NONE);
         nodes.get(0).clusterId = Handshake.UNKNOWN_CLUSTER_ID;
-        CompletableFuture<Store> connected = RaftStoreClient.connect(eventLoop, addresses.subList(0, 1), "test");
+        CompletableFuture<Store> connected =
+                RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, addresses.subList(0, 1), "test");
         Thread.sleep(3 * NodeConnection.RECONNECT_DELAY_MILLIS);
         assertFalse(connected.isDone());
         nodes.get(0).clusterId = 1;
@@ -263,7 +265,7 @@ class RaftStoreClientTest {
 
     private BlockingStore connect() throws Exception {
         return new BlockingStore(
-                RaftStoreClient.connect(eventLoop, addresses.subList(0, 1), "test")
+                RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, addresses.subList(0, 1), "test")
                         .get(),
                 eventLoop);
     }

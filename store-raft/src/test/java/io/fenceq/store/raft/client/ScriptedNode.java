@@ -15,6 +15,7 @@ import io.fenceq.store.raft.server.StoreServer;
 import io.fenceq.store.raft.server.WriteTimeouts;
 import io.fenceq.store.testing.InMemoryState;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
@@ -54,10 +55,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
         this.clusterAddresses = clusterAddresses;
         GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT);
         server = new StoreServer(eventLoop, this, List.of(group), timeouts);
-        transport = TransportServer.bind(eventLoop, "127.0.0.1:0", this::getClusterId, getNodeName(), peer -> {
-            if (peer.clusterId() == clusterId) clientConnectionCount.incrementAndGet();
-            return server.acceptConnection(peer);
-        });
+        transport = TransportServer.bind(
+                eventLoop, TransportSecurity.PLAINTEXT, "127.0.0.1:0", this::getClusterId, getNodeName(), peer -> {
+                    if (peer.clusterId() == clusterId) clientConnectionCount.incrementAndGet();
+                    return server.acceptConnection(peer);
+                });
         clusterAddresses.add("127.0.0.1:" + transport.getPort());
     }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,9 +62,15 @@ final class InitializationTest {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             consensusDirectory = cluster.getConsensusDirectory("a");
         }
-        assertRefused("belongs to node a", new ConsensusOptions(consensusDirectory, "b", peers, 1, "settings"));
-        assertRefused("groupCount 2", new ConsensusOptions(consensusDirectory, "a", peers, 2, "settings"));
-        assertRefused("\"other\"", new ConsensusOptions(consensusDirectory, "a", peers, 1, "other"));
+        assertRefused(
+                "belongs to node a",
+                new ConsensusOptions(consensusDirectory, "b", peers, 1, "settings", TransportSecurity.PLAINTEXT));
+        assertRefused(
+                "groupCount 2",
+                new ConsensusOptions(consensusDirectory, "a", peers, 2, "settings", TransportSecurity.PLAINTEXT));
+        assertRefused(
+                "\"other\"",
+                new ConsensusOptions(consensusDirectory, "a", peers, 1, "other", TransportSecurity.PLAINTEXT));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -101,8 +102,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestReplica startReplica(String name, IoAction beforeSync) throws IOException {
-        ConsensusOptions options =
-                new ConsensusOptions(getConsensusDirectory(name), name, addressByName, groupCount, "settings");
+        ConsensusOptions options = new ConsensusOptions(
+                getConsensusDirectory(name), name, addressByName, groupCount, "settings", TransportSecurity.PLAINTEXT);
         TestReplica replica = new TestReplica(options, getDataDirectory(name).resolve("state"), beforeSync);
         replicasByName.put(name, replica);
         return replica;

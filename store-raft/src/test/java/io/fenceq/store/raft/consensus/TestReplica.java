@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.consensus;
 
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -49,7 +50,12 @@ final class TestReplica {
         }
         String name = options.nodeName();
         server = TransportServer.bind(
-                eventLoop, options.peers().get(name), host::getClusterId, name, host::acceptConnection);
+                eventLoop,
+                TransportSecurity.PLAINTEXT,
+                options.peers().get(name),
+                host::getClusterId,
+                name,
+                host::acceptConnection);
     }
 
     ReplicatedLog<Integer> getLog() {

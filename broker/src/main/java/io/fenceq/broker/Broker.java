@@ -46,7 +46,7 @@ public final class Broker implements AutoCloseable {
      * Returns once both ports are open. The broker answers UNAVAILABLE until the store is reached.
      *
      * @param storeConnector starts a store client that runs on the given event loop; cancelling the future stops it
-     * @param onFatalError receives an exception from the core, which has then stopped; it should end the process
+     * @param onFatalError receives an exception from the core, which has then stopped, or from {@code storeConnector}; it should end the process
      * @throws IOException with a one-line message if a port cannot be opened
      */
     public static Broker start(
@@ -56,14 +56,18 @@ public final class Broker implements AutoCloseable {
             throws IOException {
         CoreLoop coreLoop = new CoreLoop(onFatalError);
         try {
-            return new Broker(config, coreLoop, storeConnector);
+            return new Broker(config, coreLoop, storeConnector, onFatalError);
         } catch (IOException | RuntimeException e) {
             EventLoops.stopEventLoop(coreLoop.getEventLoop());
             throw e;
         }
     }
 
-    private Broker(BrokerConfig config, CoreLoop coreLoop, Function<EventLoop, CompletableFuture<Store>> storeConnector)
+    private Broker(
+            BrokerConfig config,
+            CoreLoop coreLoop,
+            Function<EventLoop, CompletableFuture<Store>> storeConnector,
+            Consumer<Throwable> onFatalError)
             throws IOException {
         this.coreLoop = coreLoop;
         peerServer = TransportServer.bind(
@@ -86,8 +90,12 @@ public final class Broker implements AutoCloseable {
                 self.httpAddress(),
                 self.peerAddress());
         pendingStore = storeConnector.apply(coreLoop.getEventLoop());
-        var unused = pendingStore.thenAcceptAsync(
-                connectedStore -> coreLoop.runInCore(() -> startCore(connectedStore)), coreLoop.getEventLoop());
+        var unused = pendingStore.whenCompleteAsync(
+                (connectedStore, failure) -> {
+                    if (failure == null) coreLoop.runInCore(() -> startCore(connectedStore));
+                    else if (!pendingStore.isCancelled()) onFatalError.accept(failure);
+                },
+                coreLoop.getEventLoop());
     }
 
     /** Returns host:port for gRPC and HTTP clients. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class StoreCommand implements Callable<Integer> {
             names = "--nodes",
             split = ",",
             paramLabel = "NAME=HOST:PORT",
-            description = "Required. All store nodes, including this one.")
+            description = "Required. All nodes of the replica set, including this one.")
     @Nullable
     Map<String, String> addressByNodeName;
 
@@ -61,6 +62,12 @@ final class StoreCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "The number of Raft groups. The same on every node and at every start.")
     int groupCount = StoreNodeOptions.DEFAULT_GROUP_COUNT;
+
+    @Option(
+            names = "--replica-set",
+            paramLabel = "INDEX/COUNT",
+            description = "The part of the shards that --nodes hold. The same at every start.")
+    String replicaSet = ReplicaSet.SINGLE.toString();
 
     @Option(names = "--memory-mib", paramLabel = "MIB", description = "The memory for caches and write buffers.")
     int memoryMebibytes = (int) (StorageResources.DEFAULT_MEMORY_BUDGET_BYTES >> 20);
@@ -88,6 +95,7 @@ final class StoreCommand implements Callable<Integer> {
         StoreNodeOptions options = StoreNodeOptions.of(dataDirectory, name, addressByNodeName)
                 .withShardCount(shardCount)
                 .withGroupCount(groupCount)
+                .withReplicaSet(ReplicaSet.parseText(replicaSet))
                 .withMemoryBudgetBytes((long) memoryMebibytes << 20)
                 .withWriteTimeouts(timeouts.rate, timeouts.timeoutMillis);
         return listenAddress == null ? options : options.withListenAddress(listenAddress);

@@ -4,6 +4,7 @@ import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.ConsensusHost;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -86,7 +87,8 @@ public final class StoreNode implements AutoCloseable {
                 options.nodeName(),
                 options.addressByNodeName(),
                 options.groupCount(),
-                "shardCount=" + options.shardCount(),
+                "shardCount=" + options.shardCount()
+                        + (options.replicaSet().count() == 1 ? "" : ", replicaSet=" + options.replicaSet()),
                 security);
         ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
                 consensusOptions, states, Collections.nCopies(states.size(), eventLoop), onFatalError));
@@ -96,7 +98,7 @@ public final class StoreNode implements AutoCloseable {
                         consensus.getLog(group),
                         states.get(group)::read,
                         states.get(group)::getAppliedIndex,
-                        shard -> shard < options.shardCount() && getGroup(shard, options) == group))
+                        shard -> isShardOfGroup(shard, group, options)))
                 .toList();
         Host host = new Host(options, consensus, directory);
         StoreServer server = addResource(new StoreServer(eventLoop, host, groups, options.writeTimeouts()));
@@ -123,9 +125,12 @@ public final class StoreNode implements AutoCloseable {
         return resource;
     }
 
-    /** Part of the disk format: rows stay in the group that this function gave their shard. */
-    private static int getGroup(int shard, StoreNodeOptions options) {
-        return shard % options.groupCount();
+    private static boolean isShardOfGroup(int shard, int group, StoreNodeOptions options) {
+        ReplicaSet set = options.replicaSet();
+        if (shard == ReplicaSet.IDENTITY_SHARD) return group == 0;
+        return shard < options.shardCount()
+                && set.getSetIndex(shard) == set.index()
+                && set.getGroup(shard, options.groupCount()) == group;
     }
 
     private record Host(StoreNodeOptions options, ConsensusHost<?> consensus, DataDirectory directory)
@@ -143,9 +148,14 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public StoreLayout getLayout() {
             List<Integer> groupByShard = IntStream.range(0, options.shardCount())
-                    .mapToObj(shard -> getGroup(shard, options))
+                    .mapToObj(shard -> options.replicaSet().getGroup(shard, options.groupCount()))
                     .toList();
             return new StoreLayout(getClusterId(), options.groupCount(), groupByShard);
+        }
+
+        @Override
+        public ReplicaSet getReplicaSet() {
+            return options.replicaSet();
         }
 
         @Override

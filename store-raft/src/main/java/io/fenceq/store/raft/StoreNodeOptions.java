@@ -1,6 +1,6 @@
 package io.fenceq.store.raft;
 
-import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.server.WriteTimeouts;
 import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.Addresses;
@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param listenAddress host:port; by default the node's own entry in {@code addressByNodeName}
  * @param shardCount fixed at initialization, and equal on all nodes
  * @param groupCount the number of Raft groups; fixed at initialization, and equal on all nodes
+ * @param replicaSet the part of the store that these nodes hold; fixed at initialization
  */
 public record StoreNodeOptions(
         Path dataDirectory,
@@ -26,6 +27,7 @@ public record StoreNodeOptions(
         String listenAddress,
         int shardCount,
         int groupCount,
+        ReplicaSet replicaSet,
         long memoryBudgetBytes,
         WriteTimeouts writeTimeouts) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
@@ -43,7 +45,7 @@ public record StoreNodeOptions(
         if (Set.copyOf(addressByNodeName.values()).size() != addressByNodeName.size()) {
             throw new IllegalArgumentException("store nodes must have distinct addresses: " + addressByNodeName);
         }
-        requireRange("shardCount", shardCount, WriteCodec.MAX_SHARD_COUNT);
+        requireRange("shardCount", shardCount, ReplicaSet.IDENTITY_SHARD);
         requireRange("groupCount", groupCount, MAX_GROUP_COUNT);
     }
 
@@ -55,6 +57,7 @@ public record StoreNodeOptions(
                 getOwnAddress(nodeName, addressByNodeName),
                 DEFAULT_SHARD_COUNT,
                 DEFAULT_GROUP_COUNT,
+                ReplicaSet.SINGLE,
                 StorageResources.DEFAULT_MEMORY_BUDGET_BYTES,
                 WriteTimeouts.NONE);
     }
@@ -67,6 +70,7 @@ public record StoreNodeOptions(
                 address,
                 shardCount,
                 groupCount,
+                replicaSet,
                 memoryBudgetBytes,
                 writeTimeouts);
     }
@@ -79,6 +83,7 @@ public record StoreNodeOptions(
                 listenAddress,
                 count,
                 groupCount,
+                replicaSet,
                 memoryBudgetBytes,
                 writeTimeouts);
     }
@@ -91,6 +96,20 @@ public record StoreNodeOptions(
                 listenAddress,
                 shardCount,
                 count,
+                replicaSet,
+                memoryBudgetBytes,
+                writeTimeouts);
+    }
+
+    public StoreNodeOptions withReplicaSet(ReplicaSet set) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                listenAddress,
+                shardCount,
+                groupCount,
+                set,
                 memoryBudgetBytes,
                 writeTimeouts);
     }
@@ -103,6 +122,7 @@ public record StoreNodeOptions(
                 listenAddress,
                 shardCount,
                 groupCount,
+                replicaSet,
                 bytes,
                 writeTimeouts);
     }
@@ -116,6 +136,7 @@ public record StoreNodeOptions(
                 listenAddress,
                 shardCount,
                 groupCount,
+                replicaSet,
                 memoryBudgetBytes,
                 new WriteTimeouts(rate, timeoutMillis));
     }

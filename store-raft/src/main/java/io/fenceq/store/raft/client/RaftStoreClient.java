@@ -68,7 +68,8 @@ public final class RaftStoreClient implements Store {
     private boolean isClosed;
 
     /**
-     * Reads the layout from any of {@code seedAddresses} (host:port), retrying without a time limit. The result
+     * Reads the layout from {@code seedAddresses} (host:port, at least one per replica set), retrying without a time limit.
+     * The result fails if the sets do not form one store. It
      * completes on {@code eventLoop}; cancel it to stop.
      *
      * @throws IllegalArgumentException if there is no address, or one is malformed

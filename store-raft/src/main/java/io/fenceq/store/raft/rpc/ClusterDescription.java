@@ -5,15 +5,17 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
- * The layout and the nodes of a store.
+ * The layout and the nodes of one replica set.
  *
  * @param replicaAddresses host:port of every node; each holds a replica of every group
  */
-public record ClusterDescription(StoreLayout layout, List<String> replicaAddresses) {
+public record ClusterDescription(StoreLayout layout, List<String> replicaAddresses, ReplicaSet replicaSet) {
     public ByteBuf encode(ByteBuf output) {
         output.writeLong(layout.clusterId()).writeInt(layout.groupCount());
         Lists.writeList(output, layout.groupByShard(), output::writeShort);
-        return Lists.writeStrings(output, replicaAddresses);
+        return Lists.writeStrings(output, replicaAddresses)
+                .writeInt(replicaSet.index())
+                .writeInt(replicaSet.count());
     }
 
     public static ClusterDescription decode(ByteBuf input) {
@@ -22,6 +24,7 @@ public record ClusterDescription(StoreLayout layout, List<String> replicaAddress
                         input.readLong(),
                         input.readInt(),
                         List.copyOf(Lists.readList(input, input::readUnsignedShort))),
-                Lists.readStrings(input));
+                Lists.readStrings(input),
+                new ReplicaSet(input.readInt(), input.readInt()));
     }
 }

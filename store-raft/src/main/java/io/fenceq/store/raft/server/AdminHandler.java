@@ -23,7 +23,8 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
             case Messages.DESCRIBE_CLUSTER ->
                 connection.send(
                         host.isInitialized()
-                                ? new ClusterDescription(host.getLayout(), host.getReplicaAddresses())
+                                ? new ClusterDescription(
+                                                host.getLayout(), host.getReplicaAddresses(), host.getReplicaSet())
                                         .encode(startResult(requestId))
                                 : Messages.encodeRetry(requestId, "the store is not initialized"));
             case Messages.INITIALIZE_CLUSTER -> {

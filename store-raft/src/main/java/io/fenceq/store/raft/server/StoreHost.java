@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.server;
 
 import io.fenceq.store.StoreLayout;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.Handshake;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +18,10 @@ public interface StoreHost {
         return getClusterId() != Handshake.UNKNOWN_CLUSTER_ID;
     }
 
+    /** Returns the layout of this replica set, in which the shards of other sets have the groups that they have there. */
     StoreLayout getLayout();
+
+    ReplicaSet getReplicaSet();
 
     /** Returns host:port of every configured node, which includes nodes that are about to be added or were removed. */
     List<String> getReplicaAddresses();

@@ -9,6 +9,7 @@ import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -158,6 +159,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     @Override
     public StoreLayout getLayout() {
         return new StoreLayout(clusterId, 1, Collections.nCopies(SHARD_COUNT, 0));
+    }
+
+    @Override
+    public ReplicaSet getReplicaSet() {
+        return ReplicaSet.SINGLE;
     }
 
     @Override

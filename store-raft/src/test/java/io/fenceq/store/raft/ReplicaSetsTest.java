@@ -1,0 +1,123 @@
+package io.fenceq.store.raft;
+
+import io.fenceq.transport.TransportSecurity;
+import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.Store;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each replica set here has one node. */
+class ReplicaSetsTest {
+    private static final int SHARD_COUNT = 8;
+
+    private final EventLoop clientLoop = EventLoops.createEventLoop("client");
+    private final List<StoreNode> nodes = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopNodes() {
+        EventLoops.stopEventLoop(clientLoop);
+        nodes.forEach(StoreNode::close);
+    }
+
+    @Test
+    void spreadsShardsOverSetsAndRefusesOtherCombinationsOfSets() throws Exception {
+        String first = startSet(new ReplicaSet(0, 2));
+        String second = startSet(new ReplicaSet(1, 2));
+        Store store = connectClient(second, first);
+        StoreLayout layout = store.getLayout();
+        assertEquals(List.of(0, 2, 1, 3, 0, 2, 1, 3), layout.groupByShard());
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            assertInstanceOf(WriteResult.Acquired.class, acquireShard(store, shard, 1));
+        }
+        Store otherClient = connectClient(first, second);
+        assertEquals(layout, otherClient.getLayout());
+        assertInstanceOf(WriteResult.Fenced.class, acquireShard(otherClient, 3, 2));
+
+        assertRefused("cover only the replica sets [1] of 2", second);
+        assertRefused("set 0/2 has been used with other", first, startSet(new ReplicaSet(1, 2)));
+        assertRefused("set 1/2 has been used with other", startSet(new ReplicaSet(0, 2)), second);
+        assertRefused("3 replica sets", first, startSet(new ReplicaSet(1, 3)));
+    }
+
+    @Test
+    void refusesToStartADirectoryAsAnotherSet() throws Exception {
+        String address = startSet(new ReplicaSet(0, 2));
+        nodes.remove(0).close();
+        IOException failure = assertThrows(IOException.class, () -> startNode(address, new ReplicaSet(1, 2)));
+        assertTrue(failure.getMessage().contains("replicaSet=0/2"), failure.getMessage());
+    }
+
+    @Test
+    void parsesOnlyAnIndexBelowACount() {
+        assertEquals(new ReplicaSet(3, 4), ReplicaSet.parseText("3/4"));
+        for (String text : List.of("4/4", "0/0", "-1/2", "1", "0/257")) {
+            assertThrows(IllegalArgumentException.class, () -> ReplicaSet.parseText(text), text);
+        }
+    }
+
+    private String startSet(ReplicaSet set) throws Exception {
+        String address;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + socket.getLocalPort();
+        }
+        startNode(address, set);
+        new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, TIMEOUT);
+        return address;
+    }
+
+    private void startNode(String address, ReplicaSet set) throws IOException {
+        StoreNodeOptions options = StoreNodeOptions.of(
+                        directory.resolve("node-" + nodes.size()), "store", Map.of("store", address))
+                .withShardCount(SHARD_COUNT)
+                .withGroupCount(2)
+                .withReplicaSet(set)
+                .withMemoryBudgetBytes(64 << 20);
+        nodes.add(StoreNode.start(options, TransportSecurity.PLAINTEXT, error -> {}));
+    }
+
+    private Store connectClient(String... addresses) throws Exception {
+        return RaftStoreClient.connect(clientLoop, TransportSecurity.PLAINTEXT, List.of(addresses), "test")
+                .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    private void assertRefused(String expectedText, String... addresses) {
+        ExecutionException failure = assertThrows(ExecutionException.class, () -> connectClient(addresses));
+        assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
+    }
+
+    private WriteResult acquireShard(Store store, int shard, long owner) throws Exception {
+        var result = new CompletableFuture<WriteResult>();
+        clientLoop.execute(() -> store.write(
+                store.getLayout().getGroup(shard),
+                List.of(new WriteOperation.AcquireLease(shard, owner, 0, "test", 1)),
+                results -> result.complete(results.get(0))));
+        return result.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+}

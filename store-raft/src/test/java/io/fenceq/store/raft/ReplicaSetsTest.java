@@ -1,6 +1,5 @@
 package io.fenceq.store.raft;
 
-import io.fenceq.transport.TransportSecurity;
 import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -15,6 +14,7 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;

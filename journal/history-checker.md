@@ -81,7 +81,17 @@ way, because killing a process does not drop the page cache.
 
 ## What it found in the real system
 
-No run has shown a violation of G1-G5. With leases of 10 minutes, so that a lost hand-out would never be repaired by
+No run has shown a violation of G1-G5, or replicas with different checksums:
+
+| Seed | Load | Tasks |
+|---|---|---|
+| 1 | The default, 45 s | 96,120 |
+| 2 | 1,000 tasks/s, 120 s | 123,002 |
+| 11, 12 | The default, 120 s | 245,873 and 245,999 |
+| 21 | 3,000 tasks/s for 60 s on 6 queues with 96 slots, so that most tasks were in a backlog | 188,739 |
+| 22 | 200 tasks/s of 100 kB, 75 s | 15,543 |
+
+With leases of 10 minutes, so that a lost hand-out would never be repaired by
 expiry, three runs of 45 s with kills, pauses, cuts and quorum loss drained completely, and no task ran twice.
 
 A fourth such run also stopped workers gracefully during an outage, and left 1,404 tasks waiting. The likely cause: a

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -159,7 +160,13 @@ final class BenchCommand implements Callable<Integer> {
             boolean hasPassed = result.hasKeptUp() && p99Millis < SEARCH_P99_LIMIT_MILLIS;
             var step = new SearchStep(rate, result.getCompletedPerSecond(), p99Millis, hasPassed);
             steps.add(step);
-            report.printLine(step.toString());
+            report.printLine(String.format(
+                    Locale.ROOT,
+                    "%,.0f tasks/s %s: %,.0f completed/s, dispatch p99 %.1f ms",
+                    rate,
+                    hasPassed ? "passed" : "failed",
+                    step.completedPerSecond(),
+                    p99Millis));
             search.recordOutcome(hasPassed);
             // A backlog would disturb the next run.
             boolean mustStop = !result.getFailures().isEmpty();

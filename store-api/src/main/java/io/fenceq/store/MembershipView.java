@@ -8,4 +8,14 @@ import java.util.List;
  * @param version positive; increases with every change, also across store leaders and restarts. Equal versions have
  *     equal members.
  */
-public record MembershipView(long version, List<Member> members) {}
+public record MembershipView(long version, List<Member> members) {
+    private static final int MEMBERS_PER_INTERVAL = 512;
+
+    /**
+     * Returns the factor for the heartbeat interval and the timeouts that depend on it. It bounds the heartbeats per
+     * second at the store, at the price of a slower failure detection in a very large cluster.
+     */
+    public static int getHeartbeatFactor(int memberCount) {
+        return 1 + memberCount / MEMBERS_PER_INTERVAL;
+    }
+}

@@ -36,14 +36,17 @@ public final class Connection {
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
+    /** A broker that joins connects to every owner at once, which must not start a thread for each. */
+    private static final int RESOLVER_THREAD_COUNT = 8;
+
     /** Netty reports the unsent bytes only relative to these marks, and only above them. */
     private static final WriteBufferWaterMark WRITABLE_BYTES = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-    /** Name lookups block, so they stay off the event loops. Each connecting connection uses at most one thread. */
+    /** Name lookups block, so they stay off the event loops. Each connecting connection queues one. */
     private static final Executor RESOLVER =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("fenceq-resolver", true));
+            Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("fenceq-resolver", true));
 
     private final EventLoop eventLoop;
     private final ConnectionListener listener;

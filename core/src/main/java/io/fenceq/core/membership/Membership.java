@@ -2,6 +2,7 @@ package io.fenceq.core.membership;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.common.collect.ImmutableSet;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.store.Member;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class Membership {
     private Member self;
     private MembershipView view = new MembershipView(0, List.of());
     private Member[] ownersByShard = new Member[0];
+    private Set<Member> owners = Set.of();
     private long freshUntilNanos;
 
     public Membership(Context context, Store store, Member self) {
@@ -60,6 +63,11 @@ public final class Membership {
         return ownersByShard.length == 0 ? null : ownersByShard[shard];
     }
 
+    /** Returns the brokers that have a shard. There are never more of them than shards. */
+    public Set<Member> getOwners() {
+        return owners;
+    }
+
     public boolean isAssignedHere(int shard) {
         Member owner = getOwner(shard);
         return owner != null && owner.incarnation() == self.incarnation();
@@ -86,10 +94,13 @@ public final class Membership {
     private void sendHeartbeat() {
         long sentNanos = context.getNanos();
         store.sendHeartbeat(self, currentView -> {
-            freshUntilNanos = Math.max(freshUntilNanos, sentNanos + MAX_VIEW_AGE);
+            long maxAgeNanos = MAX_VIEW_AGE
+                    * MembershipView.getHeartbeatFactor(currentView.members().size());
+            freshUntilNanos = Math.max(freshUntilNanos, sentNanos + maxAgeNanos);
             adoptView(currentView);
         });
-        heartbeatTimer.scheduleWithin(HEARTBEAT_INTERVAL);
+        heartbeatTimer.scheduleWithin(HEARTBEAT_INTERVAL
+                * MembershipView.getHeartbeatFactor(view.members().size()));
     }
 
     private void adoptView(MembershipView newView) {
@@ -101,6 +112,7 @@ public final class Membership {
         ownersByShard = view.members().isEmpty()
                 ? new Member[0]
                 : Placement.assignShards(view.members(), context.layout.getShardCount());
+        owners = ImmutableSet.copyOf(ownersByShard);
         for (Consumer<MembershipView> listener : listeners) listener.accept(previousView);
     }
 }

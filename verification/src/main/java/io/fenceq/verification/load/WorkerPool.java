@@ -92,7 +92,10 @@ final class WorkerPool implements AutoCloseable {
                 .withWorkerId("worker-" + workerIndex)
                 .withListener(new WorkerRecorder(context, workerIndex));
 
-        FenceqClient client = clients.get(index / settings.poolCount() % clients.size());
+        // The workers of a pool take consecutive brokers, and the next pool continues after them.
+        int poolSize = (settings.count() + settings.poolCount() - 1) / settings.poolCount();
+        int position = index % settings.poolCount() * poolSize + index / settings.poolCount();
+        FenceqClient client = clients.get(position % clients.size());
         return client.startAsyncWorker(List.of(getSubscription(index)), options, this::handleTask);
     }
 

@@ -59,7 +59,9 @@ final class MembershipClient {
     /** Registers with a new leader at once, which lets it end its grace period early. */
     void handleLeaderChange() {
         long ageNanos = System.nanoTime() - lastHeartbeatNanos;
-        boolean isRecent = ageNanos < MILLISECONDS.toNanos(Heartbeat.SILENCE_TIMEOUT_MILLIS);
+        boolean isRecent = ageNanos
+                < MILLISECONDS.toNanos(Heartbeat.SILENCE_TIMEOUT_MILLIS)
+                        * MembershipView.getHeartbeatFactor(view.members().size());
         if (lastMember != null && (isRecent || !pendingHeartbeats.isEmpty())) transmitHeartbeat(lastMember);
     }
 

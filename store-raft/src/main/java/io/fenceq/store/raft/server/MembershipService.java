@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.server;
 
 import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
 import io.fenceq.store.raft.rpc.NodeState;
@@ -27,6 +28,9 @@ final class MembershipService {
     static final long PAUSE_THRESHOLD_MILLIS = 400;
 
     static final int MAX_MEMBERS = 10_000;
+
+    /** Changes wait for the next delta so that deltas stay below this rate. Otherwise n joins cost n^2 / 2 messages. */
+    private static final int MAX_DELTAS_PER_MILLI = 5;
 
     /** A version is {@code term << VERSION_COUNTER_BITS} plus a counter, so it increases across leaders. */
     private static final int VERSION_COUNTER_BITS = 32;
@@ -67,6 +71,8 @@ final class MembershipService {
     private long graceEndMillis;
 
     private long lastEventMillis;
+    private long nextPublishMillis;
+    private long termStartMillis;
 
     /** Starts over if {@code leaderTerm}, which may be {@link NodeState#NOT_LEADER}, has changed. */
     void setLeaderTerm(long leaderTerm, long nowMillis) {
@@ -80,6 +86,8 @@ final class MembershipService {
         hasPublishedInTerm = false;
         previousViewVersion = 0;
         lastEventMillis = nowMillis;
+        nextPublishMillis = nowMillis;
+        termStartMillis = nowMillis;
         graceEndMillis = nowMillis + Heartbeat.SILENCE_TIMEOUT_MILLIS;
     }
 
@@ -96,6 +104,9 @@ final class MembershipService {
             digest += Members.computeDigest(member) - (replaced == null ? 0 : Members.computeDigest(replaced.member()));
             changedNames.add(member.name());
             if (replaced == null && hasPublishedInTerm) LOG.info("Broker {} joined", member.name());
+            // The members of a large cluster take longer to register with a new leader.
+            if (!hasPublishedInTerm)
+                graceEndMillis = Math.max(graceEndMillis, termStartMillis + getSilenceTimeoutMillis());
         }
         if (heartbeat.viewVersion() > previousViewVersion) {
             previousViewVersion = heartbeat.viewVersion();
@@ -118,9 +129,10 @@ final class MembershipService {
     void expireMembers(long nowMillis) {
         detectPause(nowMillis);
         if (nowMillis < graceEndMillis || !hasPublishedInTerm) return;
+        long timeoutMillis = getSilenceTimeoutMillis();
         for (Registration registration : List.copyOf(registrationByName.values())) {
             long silenceMillis = nowMillis - registration.heartbeatMillis();
-            if (silenceMillis >= Heartbeat.SILENCE_TIMEOUT_MILLIS) {
+            if (silenceMillis >= timeoutMillis) {
                 removeMember(registration.member(), "it sent no heartbeat for " + silenceMillis + " ms");
             }
         }
@@ -136,7 +148,11 @@ final class MembershipService {
             graceEndMillis = nowMillis;
             LOG.info("Serving the membership in term {} with {} brokers", term, registrationByName.size());
         }
-        if (!hasPublishedInTerm || !changedNames.isEmpty()) publishView();
+        if (!hasPublishedInTerm || !changedNames.isEmpty()) {
+            if (nowMillis < nextPublishMillis) return;
+            nextPublishMillis = nowMillis + subscribers.size() / MAX_DELTAS_PER_MILLI;
+            publishView();
+        }
         pendingHeartbeats.forEach(this::confirmHeartbeat);
         pendingHeartbeats.clear();
     }
@@ -183,9 +199,13 @@ final class MembershipService {
         LOG.info("Broker {} left: {}", member.name(), reason);
     }
 
+    private long getSilenceTimeoutMillis() {
+        return Heartbeat.SILENCE_TIMEOUT_MILLIS * MembershipView.getHeartbeatFactor(registrationByName.size());
+    }
+
     private void detectPause(long nowMillis) {
         if (nowMillis - lastEventMillis > PAUSE_THRESHOLD_MILLIS) {
-            graceEndMillis = nowMillis + Heartbeat.SILENCE_TIMEOUT_MILLIS;
+            graceEndMillis = nowMillis + getSilenceTimeoutMillis();
         }
         lastEventMillis = nowMillis;
     }

@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -112,9 +114,7 @@ class MembershipServiceTest {
 
     @Test
     void sendsEachSubscriberOneSingleMemberDeltaPerJoin() {
-        Broker[] brokers = IntStream.range(0, 1_000)
-                .mapToObj(index -> new Broker("broker-" + index))
-                .toArray(Broker[]::new);
+        Broker[] brokers = createBrokers("broker-", 1_000);
         startWithMembers(brokers);
         for (Broker broker : brokers) broker.updates.clear();
 
@@ -125,6 +125,41 @@ class MembershipServiceTest {
             assertEquals(List.of(first.member), broker.getLastUpdate().updatedMembers());
         }
         assertEquals(1_001, first.getLastUpdate().updatedMembers().size());
+    }
+
+    @Test
+    void combinesABurstOfJoinsIntoFewDeltas() {
+        Broker[] brokers = createBrokers("broker-", 400);
+        startWithMembers(brokers);
+        brokers[0].updates.clear();
+        Broker[] joiners = createBrokers("joiner-", 100);
+        for (Broker joiner : joiners) {
+            nowMillis++;
+            sendHeartbeat(joiner);
+            service.publishChanges(nowMillis);
+        }
+        advanceTime(HEARTBEAT_INTERVAL_MILLIS, brokers);
+        assertEquals(3, brokers[0].updates.size());
+        assertEquals(
+                100,
+                brokers[0].updates.stream()
+                        .mapToInt(update -> update.updatedMembers().size())
+                        .sum());
+        for (Broker joiner : joiners)
+            assertEquals(
+                    brokers[0].getLastUpdate().version(), joiner.getLastUpdate().version());
+    }
+
+    @Test
+    void toleratesLongerSilenceInALargeCluster() {
+        Broker[] brokers = createBrokers("broker-", 600);
+        startWithMembers(brokers);
+        Broker[] others = Arrays.copyOf(brokers, 599);
+        sendHeartbeat(brokers[599]);
+        advanceTime(2 * SILENCE_TIMEOUT_MILLIS - MembershipService.TICK_MILLIS, others);
+        assertEquals(List.of(), brokers[0].getLastUpdate().removedNames());
+        advanceTime(MembershipService.TICK_MILLIS, others);
+        assertEquals(List.of("broker-599"), brokers[0].getLastUpdate().removedNames());
     }
 
     @Test
@@ -139,7 +174,13 @@ class MembershipServiceTest {
 
     private void startWithMembers(Broker... brokers) {
         service.setLeaderTerm(1, nowMillis);
-        advanceTime(SILENCE_TIMEOUT_MILLIS, brokers);
+        advanceTime(SILENCE_TIMEOUT_MILLIS * MembershipView.getHeartbeatFactor(brokers.length), brokers);
+    }
+
+    private static Broker[] createBrokers(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Broker(prefix + index))
+                .toArray(Broker[]::new);
     }
 
     private void advanceTime(long durationMillis, Broker... liveBrokers) {

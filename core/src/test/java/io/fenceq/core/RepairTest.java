@@ -21,6 +21,19 @@ class RepairTest {
     private final SingleBroker broker = new SingleBroker();
 
     @Test
+    void cancelsALeasedTaskOnlyWithAllowLeased() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "a-1", "a-2");
+        LeasedTask leased = broker.leaseTask("a-1");
+        String cancellation = "repair_task {queue: 'q' task_key: 'a-1' action: CANCEL successors: RELEASE_SUCCESSORS";
+        broker.assertFails(TASK_STATE_CONFLICT, cancellation + "}");
+        broker.call(cancellation + " allow_leased: true}");
+        broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + leased.getReceipt() + "'}");
+        broker.advanceMillis(31_000);
+        assertEquals(List.of("a-2"), broker.drainTasks());
+    }
+
+    @Test
     void blocksOnlyTheKeyOfATaskThatReachedMaxAttemptsUntilItIsRetried() {
         broker.createQueue("q", "max_attempts: 2 lease_millis: 100 retry_initial_millis: 1000");
         broker.enqueueTasks("q", "a", "a-1", "a-2");

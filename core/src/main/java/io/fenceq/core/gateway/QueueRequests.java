@@ -132,7 +132,8 @@ final class QueueRequests {
                 .setQueue(queue.getName())
                 .setOrderingGroup(queue.getGroup().getName())
                 .setPartitionCount(queue.getGroup().getPartitionCount())
-                .setSettings(queue.getSettings());
+                .setSettings(queue.getSettings())
+                .putAllLabels(queue.getLabelsMap());
         for (PartitionStatus partition : state.partitions()) {
             result.addPartitions(partition.getPartition());
             for (FieldDescriptor field : TaskCounts.getDescriptor().getFields()) {

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.protobuf.Message;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.common.Receipt;
@@ -140,6 +141,12 @@ final class RequestValidator {
             case UPDATE_QUEUE -> {
                 checkName("queue", checkKnownFields(request.getUpdateQueue()).getQueue());
                 checkSettings(request.getUpdateQueue().getSettings());
+                checkLabels(request.getUpdateQueue().getLabelsMap());
+                checkRange(
+                        "the number of removedLabels",
+                        request.getUpdateQueue().getRemovedLabelsCount(),
+                        0,
+                        Labels.MAX_COUNT);
             }
             case LIST_QUEUES -> {
                 var listing = checkKnownFields(request.getListQueues());
@@ -187,6 +194,11 @@ final class RequestValidator {
             checkRange("runAt", task.getRunAt(), 0, context.getWallMillis() + MAX_DELAY_MILLIS);
             if (task.getDelayMillis() != 0) throw new InvalidRequest("delayMillis and runAt exclude each other");
         }
+        if (task.hasDeduplication()) {
+            var deduplication = checkKnownFields(task.getDeduplication());
+            checkKey("deduplication.id", deduplication.getId());
+            checkRange("deduplication.windowMillis", deduplication.getWindowMillis(), 1, MAX_DELAY_MILLIS);
+        }
         if (task.getHeadersCount() == 0) return;
         checkRange("the number of headers", task.getHeadersCount(), 0, MAX_HEADERS);
         long headerBytes = 0;
@@ -208,6 +220,12 @@ final class RequestValidator {
             checkRange("partitionCount", partitionCount, 1, context.layout.getShardCount());
         }
         checkSettings(creation.getSettings());
+        checkLabels(creation.getLabelsMap());
+    }
+
+    private static void checkLabels(Map<String, String> labels) {
+        String excess = Labels.findExcess(labels);
+        if (excess != null) throw new InvalidRequest(excess);
     }
 
     private static void checkSettings(QueueSettings settings) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.proto.CatalogRecord;
@@ -88,6 +89,7 @@ final class CatalogOperation extends RequestOperation {
                     .setGroup(group.toBuilder().clearQueueCount())
                     .setVersion(1)
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
+                    .putAllLabels(creation.getLabelsMap())
                     .build());
         }
         replyWithQueue(queueRow.getValue());
@@ -129,9 +131,17 @@ final class CatalogOperation extends RequestOperation {
         var row = requireQueue(update.getQueue());
         if (isWaiting()) return;
         QueueDescriptor queue = row.getValue();
-        if (queue != null)
-            row.setValue(
-                    createNextVersion(queue).mergeSettings(update.getSettings()).build());
+        if (queue != null) {
+            QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
+            update.getRemovedLabelsList().forEach(next::removeLabels);
+            String excess =
+                    Labels.findExcess(next.putAllLabels(update.getLabelsMap()).getLabelsMap());
+            if (excess != null) {
+                failAfterCommit(ErrorCode.INVALID_ARGUMENT, excess);
+                return;
+            }
+            row.setValue(next.build());
+        }
         replyWithQueue(row.getValue());
     }
 

@@ -11,16 +11,23 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.OriginalTask;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Enqueues one task, or several tasks of one ordering key atomically. */
 final class EnqueueOperation extends RequestOperation {
-    private record Item(EnqueueTaskRequest request, QueuePartition partition, TaskRow task, long contentDigest) {}
+    private record Item(
+            EnqueueTaskRequest request,
+            QueuePartition partition,
+            TaskRow task,
+            long contentDigest,
+            @Nullable DeduplicationRow deduplication) {}
 
     private final List<EnqueueTaskRequest> tasks;
     private final List<Item> items;
@@ -45,7 +52,12 @@ final class EnqueueOperation extends RequestOperation {
                     task,
                     partition,
                     requireTask(rowKeys.forTask(partition.getQueueId(), task.getTaskKey())),
-                    rowKeys.digestContent(task.getOrderingKey(), task.getPayload())));
+                    rowKeys.digestContent(task.getOrderingKey(), task.getPayload()),
+                    task.hasDeduplication()
+                            ? requireDeduplication(rowKeys.forDeduplication(
+                                    partition.getQueueId(),
+                                    task.getDeduplication().getId()))
+                            : null));
         }
         if (tasks.get(0).hasOrderingKey()) {
             long groupId = items.get(0).partition.getDescriptor().getGroup().getGroupId();
@@ -104,9 +116,22 @@ final class EnqueueOperation extends RequestOperation {
     }
 
     private EnqueueTaskResponse enqueue(Item item) {
+        DeduplicationRow deduplication = item.deduplication;
+        if (deduplication != null && deduplication.isWindowOpen()) {
+            shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
+            return EnqueueTaskResponse.newBuilder()
+                    .setTaskId(deduplication.record.getTaskId())
+                    .setPartition(item.partition.getIndex())
+                    .setDuplicate(true)
+                    .setOriginal(OriginalTask.newBuilder().setTaskKey(deduplication.record.getTaskKey()))
+                    .build();
+        }
         boolean isDuplicate = item.task.exists();
         if (isDuplicate) shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
         else shard.lifecycle.createTask(item.task, item.partition, item.request, item.contentDigest, keyRow);
+        if (deduplication != null && !isDuplicate) {
+            deduplication.openWindow(item.task, item.request.getDeduplication().getWindowMillis());
+        }
         return EnqueueTaskResponse.newBuilder()
                 .setTaskId(item.task.record.getTaskId())
                 .setPartition(item.partition.getIndex())

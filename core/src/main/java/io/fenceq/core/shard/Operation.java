@@ -67,6 +67,10 @@ abstract class Operation {
         return requireRow(key, KeyRow::new);
     }
 
+    final DeduplicationRow requireDeduplication(ByteString key) {
+        return requireRow(key, DeduplicationRow::new);
+    }
+
     final <M extends Message> MessageRow<M> requireMessage(ByteString key, Parser<M> parser) {
         return requireRow(key, (owner, rowKey) -> new MessageRow<>(owner, rowKey, parser));
     }

@@ -66,7 +66,7 @@ final class RepairOperation extends TaskKeyOperation {
                         : "only a task that is blocked or awaits a retry can be retried";
             case REDRIVE -> state == TaskState.DEAD_LETTERED ? null : "only a dead-lettered task can be redriven";
             default ->
-                state == TaskState.LEASED || TaskRow.isRetired(task.record)
+                (state == TaskState.LEASED && !repair.getAllowLeased()) || TaskRow.isRetired(task.record)
                         ? "a leased, completed or cancelled task cannot be cancelled"
                         : null;
         };

@@ -22,6 +22,7 @@ import java.util.Arrays;
  * successor/{key row}/{taskId}       TaskPointer of a task behind its key's current task
  * key/{digest}                       KeyRecord; the digest is of the group ID and the ordering key
  * task/{digest}                      TaskRecord; the digest is of the queue ID and the task key
+ * deduplication/{digest}             DeduplicationRecord; the digest is of the queue ID and the deduplication ID
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
  * catalog                            CatalogRecord
  * queueName/{name}                   QueueDescriptor
@@ -46,6 +47,7 @@ public final class RowKeys {
 
     public static final byte KEY = (byte) 0x80;
     public static final byte TASK = (byte) 0xc0;
+    public static final byte DEDUPLICATION = (byte) 0xc1;
 
     static final byte DESCRIPTOR_SUFFIX = 0;
     static final byte RECORD_SUFFIX = 1;
@@ -71,6 +73,10 @@ public final class RowKeys {
 
     public ByteString forOrderingKey(long groupId, String orderingKey) {
         return digestKey(KEY, groupId, orderingKey);
+    }
+
+    ByteString forDeduplication(long queueId, String deduplicationId) {
+        return digestKey(DEDUPLICATION, queueId, deduplicationId);
     }
 
     /** Returns what a repeated enqueue must match. {@code orderingKey} is empty if the task has none. */

@@ -1,0 +1,83 @@
+package io.fenceq.core;
+
+import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DeduplicationWindowTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void createQueue() {
+        broker.createQueue("q", "task_key_retention_millis: 10000");
+    }
+
+    @Test
+    void createsASecondTaskAfterTheWindowWhileTheFirstIsUnfinished() {
+        EnqueueTaskResponse first = enqueueTask("first");
+        broker.advanceMillis(299_000);
+        EnqueueTaskResponse repeat = enqueueTask("repeat");
+        assertTrue(repeat.getDuplicate());
+        assertEquals(first.getTaskId(), repeat.getTaskId());
+        assertEquals("first", repeat.getOriginal().getTaskKey());
+
+        broker.advanceMillis(1_001); // The repeat has not prolonged the window.
+        assertFalse(enqueueTask("second").getDuplicate());
+        assertEquals("second", enqueueTask("third").getOriginal().getTaskKey());
+        assertEquals(List.of("first", "second"), broker.drainTasks());
+    }
+
+    @Test
+    void keepsTheWindowAfterCompletionRetentionAndRestart() {
+        enqueueTask("first");
+        assertEquals(List.of("first"), broker.drainTasks());
+        broker.advanceMillis(60_000);
+        broker.restart();
+        assertTrue(enqueueTask("repeat").getDuplicate());
+        assertEquals(List.of(), broker.drainTasks());
+    }
+
+    @Test
+    void endsTheWindowDuringAnOutageInWhichShardTimeStops() {
+        enqueueTask("first");
+        broker.stepWallClock(300_000);
+        broker.restart();
+        assertFalse(enqueueTask("second").getDuplicate());
+    }
+
+    @Test
+    void endsTheWindowAlthoughTheWallClockWasSetBack() {
+        enqueueTask("first");
+        broker.stepWallClock(-3_600_000);
+        broker.advanceMillis(300_001);
+        assertFalse(enqueueTask("second").getDuplicate());
+    }
+
+    @Test
+    void deduplicatesWithinOneBatch() {
+        broker.call("enqueue_tasks {tasks {" + formatTask("first") + "} tasks {" + formatTask("repeat") + "}}");
+        assertEquals(List.of("first"), broker.drainTasks());
+    }
+
+    @Test
+    void refusesAnEmptyIdOrWindow() {
+        String task = "enqueue_task {queue: 'q' task_key: 'k' payload: '' deduplication ";
+        broker.assertFails(INVALID_ARGUMENT, task + "{id: 'a'}}");
+        broker.assertFails(INVALID_ARGUMENT, task + "{window_millis: 1}}");
+    }
+
+    private EnqueueTaskResponse enqueueTask(String taskKey) {
+        return broker.call("enqueue_task {" + formatTask(taskKey) + "}").getEnqueueTask();
+    }
+
+    private static String formatTask(String taskKey) {
+        return "queue: 'q' ordering_key: 'a' task_key: '" + taskKey + "' payload: 'payload of " + taskKey
+                + "' deduplication {id: 'recurring' window_millis: 300000}";
+    }
+}

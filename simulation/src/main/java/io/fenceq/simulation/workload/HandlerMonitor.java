@@ -16,7 +16,10 @@ import java.util.Set;
 final class HandlerMonitor {
     private record Run(Node node, Task task) {}
 
-    private final Set<AttemptId> startedAttempts = new HashSet<>();
+    /** A queue that is deleted and created again can repeat an {@link AttemptId}. */
+    private record Attempt(AttemptId id, String taskKey, long enqueuedAt) {}
+
+    private final Set<Attempt> startedAttempts = new HashSet<>();
     private final List<Run> runs = new ArrayList<>();
     private final boolean areClocksAccurate;
 
@@ -26,9 +29,10 @@ final class HandlerMonitor {
     }
 
     void recordStart(Node node, Task task) {
-        // A re-created queue can give the same partition number to another shard, with the same task IDs.
-        boolean isTransient = task.queue().equals(QueueSet.TRANSIENT_QUEUE);
-        checkInvariant(startedAttempts.add(task.attemptId()) || isTransient, "%s ran twice", task);
+        checkInvariant(
+                startedAttempts.add(new Attempt(task.attemptId(), task.taskKey(), task.enqueuedAt())),
+                "%s ran twice",
+                task);
         for (Run other : runs) {
             boolean isActive = areClocksAccurate && other.node.isRunning() && !other.task.isCancelled();
             checkInvariant(

@@ -1,0 +1,79 @@
+# Deterministic simulation
+
+## Problem
+
+Fault tests on real processes reach a few interleavings a minute and cannot repeat one. The races that matter here need a
+write to land, or a read to return, at one particular step.
+
+## Design
+
+The production `BrokerCore`, `Producer` and `WorkerSession` run in one thread; [docs/simulation.md](../docs/simulation.md)
+describes the faults and checkers.
+
+| Choice | Alternative, not built | Reason |
+|---|---|---|
+| Checkers decode each commit, and judge a response at the instant when the broker sends it. | Judge client histories afterwards, as `chaos` does. | A reply before its commit fails in the first seed, without needing the crash that would make it visible. The cost: the checkers know the row format. |
+| Two of the three profiles use one-hour leases. | Short leases everywhere. | Lease expiry hides every lost hand-out. Bug 3 and two planted defects appear only as a drain that does not end. |
+| Each seed enables a random subset of the faults and operations. | All of them in every seed. | Frequent crashes and cancellations clear the states that rarer races need. |
+
+A commit can contain several transitions of one task, so the checkers compare states and do not replay transitions.
+
+## Bugs found
+
+| # | Where | Bug | Found by | Regression test |
+|---|---|---|---|---|
+| 1 | SDK | Failed enqueues, repeated in their order, were committed out of order across two queues. Three designs were needed; see [producer-order.md](producer-order.md). | `ProducerApplication`, 21 of the first 97 seeds | `keepsOrderOfRepeatedCallsAfterBufferOverflowInTwoQueues` |
+| 2 | Gateway | Livelock. With one credit and two owners that had tasks, each pull was recalled in the frame that sent it, on behalf of the other owner. The trace also showed a recall aborting a lease that awaited a read; a recall now returns only unused credits. | No drain, 17 of the first 318 seeds | `drainsTwoOwnersWithOneCredit` |
+| 3 | SDK | A worker that shut down 10 ms after a reconnection exited before the notice of a lost hand-out arrived, so the key waited for a whole lease. | No drain, 1 of 3,000 seeds | `shutdownAwaitsNoticesAfterLostStream` |
+| 4 | Gateway | An enqueue was applied, its reply lost, the task completed and the queue deleted. The gateway's retry then answered `QUEUE_NOT_FOUND`, which claims that nothing was applied. | `DurableEnqueue`, 3 of 30,000 seeds | `reportsUnknownOutcomeOfEnqueueWhoseQueueWasDeletedBeforeItsRetry` |
+| 5 | Owner | A gateway with the route of a deleted queue read its leftover partition, and denied a task of the new queue with that name. | `TruthfulResponses`, 1 of 30,000 seeds | `doesNotAnswerFromPartitionOfEarlierQueueWithTheSameName` |
+
+The tests of bugs 2, 4 and 5 were run with their fixes reverted, and failed. No seed has broken the lease protocol.
+
+Five failures were the checkers' own. They identified a task by queue name, partition and ID, but a queue that is created
+again may use another shard, which has its own IDs. They now use the shard. The SDK's `AttemptId` has the same ambiguity:
+a worker that still awaits the outcome of the old queue's attempt would ignore the new one, which then waits for its lease.
+That is not fixed, and no seed has shown it.
+
+## Planted defects
+
+Each was applied alone to a scratch copy, and seeds ran from 1 until one failed.
+
+| Defect | First seed | Caught by |
+|---|---|---|
+| The store does not check a commit's owner | 4 | `FencedAttempts` |
+| The store accepts a gap in the sequence | 1 | `ConsistentRows` |
+| An enqueue is answered before its commit | 1 | `DurableEnqueue` |
+| A rejection is answered before its commit | 16 | `FencedAttempts` |
+| `ackWatermark` passes delayed and blocked tasks | 1 | `NoSkippedTask` |
+| Watermarks are reported before their commit | 2 | `NoSkippedTask` |
+| Lease expiry releases the successor | 1 | `ConsistentRows` |
+| The attempt number of a ready task is lost with its cached row | 1 | `FencedAttempts` |
+| A stale attempt is accepted | 2 | `FencedAttempts` |
+| A stale epoch is accepted | 1 | `FencedAttempts` |
+| A changed row is evicted before its commit is confirmed | 1 | No drain |
+| Task keys are kept for half their retention | 1 | `DurableEnqueue` |
+| Leases expire up to 20 ms early | 7 | `FencedAttempts` |
+| Shard time jumps 300 ms at a takeover | 23 | `HandlerMonitor` |
+| Reads may miss the last confirmed commit | 1 | `ConsistentRows` |
+| An index page ignores changes made while it was read | 17 | No drain |
+| A new owner sends no lease notices | 6 | No drain |
+| A gateway does not report a closed stream | 514 | No drain |
+| Credits are lost with a link to an owner | 6 | No drain |
+| A request in doubt is reported as not applied | 27 | `DurableEnqueue` |
+| A hand-out of a replaced tenure is pushed | 117 | The stream rules in `Checkers` |
+| A deleted partition's tombstone is ignored | 133 | `ConsistentRows` |
+| The SDK sends a task behind an unresolved one | 1 | `ProducerApplication` |
+| The SDK runs a hand-out after its deadline | 235 | `HandlerMonitor` |
+| The SDK forgets an earlier unknown outcome | 1 | `ProducerApplication` |
+
+The unreported closed stream at first survived 1,200 seeds. It needs a gateway that is cut off from a worker and also
+misses the worker's reconnection, so that combination became a fault of its own. The other rows were measured before that
+fault was added. Two defects need more than the 200 seeds that `mvn verify` runs. A missing fsync is outside the simulation.
+
+## The long run
+
+`bin/fenceq simulate --seeds 100000 --threads 8` at commit 259b657: 939 million events, 855,000 simulated seconds,
+14.3 million tasks, 1.3 million faults and 1.9 million uncertain writes, in 6 minutes on a shared machine. 99,997 seeds
+passed. Seeds 32597, 37987 and 92420 failed on the ambiguous identity above, and pass with the corrected checker and the
+same product code.

@@ -1,6 +1,7 @@
 package io.fenceq.broker;
 
 import com.google.common.net.HostAndPort;
+import io.fenceq.broker.auth.AuditLog;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerOptions;
 import io.fenceq.store.Member;
@@ -33,6 +34,7 @@ public final class Broker implements AutoCloseable {
 
     private final RandomGenerator random = new BufferedSecureRandom();
     private final CoreLoop coreLoop;
+    private final TransportSecurity transportSecurity;
     private final TransportServer peerServer;
     private final ClientServer clientServer;
     private final Member self;
@@ -51,12 +53,13 @@ public final class Broker implements AutoCloseable {
      */
     public static Broker start(
             BrokerConfig config,
+            BrokerSecurity security,
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
         CoreLoop coreLoop = new CoreLoop(onFatalError);
         try {
-            return new Broker(config, coreLoop, storeConnector, onFatalError);
+            return new Broker(config, security, coreLoop, storeConnector, onFatalError);
         } catch (IOException | RuntimeException e) {
             EventLoops.stopEventLoop(coreLoop.getEventLoop());
             throw e;
@@ -65,19 +68,21 @@ public final class Broker implements AutoCloseable {
 
     private Broker(
             BrokerConfig config,
+            BrokerSecurity security,
             CoreLoop coreLoop,
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
         this.coreLoop = coreLoop;
+        transportSecurity = security.transport();
         peerServer = TransportServer.bind(
                 coreLoop.getEventLoop(),
-                TransportSecurity.PLAINTEXT,
+                transportSecurity,
                 config.peerListenAddress(),
                 this::getClusterId,
                 config.name(),
                 this::acceptPeer);
-        clientServer = new ClientServer(config, coreLoop);
+        clientServer = new ClientServer(config, security, coreLoop);
         self = new Member(
                 config.name(),
                 random.nextLong(),
@@ -131,13 +136,15 @@ public final class Broker implements AutoCloseable {
         store = connectedStore;
         if (isClosing) return;
         Handshake handshake = new Handshake(Purpose.BROKER_PEER, 0, getClusterId(), self.name());
-        coreLoop.setCore(new BrokerCore(
+        BrokerCore core = new BrokerCore(
                 self,
                 BrokerOptions.getDefaults(),
                 coreLoop,
                 random,
                 new CoreStore(connectedStore, coreLoop),
-                (owner, listener) -> PeerLink.connectToOwner(coreLoop, handshake, owner, listener)));
+                (owner, listener) -> PeerLink.connectToOwner(coreLoop, transportSecurity, handshake, owner, listener));
+        core.setAuditListener(AuditLog::recordOperatorAction);
+        coreLoop.setCore(core);
         LOG.info(
                 "Reached the store, which has {} shards",
                 connectedStore.getLayout().getShardCount());

@@ -10,9 +10,11 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.metric.NoopMeterRegistry;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,21 +33,25 @@ final class ClientServer {
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final EventLoopGroup eventLoops;
+    private final AccessControl accessControl;
     private final CoreAccess coreAccess;
     private final StreamApi streamApi;
     private final Server server;
 
     /** Starts listening, or throws with a one-line message. */
-    ClientServer(BrokerConfig config, CoreLoop coreLoop) throws IOException {
+    ClientServer(BrokerConfig config, BrokerSecurity security, CoreLoop coreLoop) throws IOException {
         HostAndPort address = Addresses.parseAddress(config.listenAddress());
         InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
         if (socketAddress.isUnresolved()) throw new IOException("cannot listen on " + address + ": unknown host");
 
         eventLoops = EventLoops.createEventLoopGroup("fenceq-client", config.clientThreadCount());
-        coreAccess = new CoreAccess(coreLoop, eventLoops);
+        accessControl = new AccessControl(security.tokens());
+        coreAccess = new CoreAccess(coreLoop, eventLoops, accessControl);
         streamApi = new StreamApi(coreAccess);
         BufferBudgets budgets = BufferBudgets.create(config.bufferBudgetBytes());
-        ServerBuilder builder = configureConnections(Server.builder().http(socketAddress), budgets);
+        ServerBuilder builder = configureConnections(openPort(socketAddress, security.transport(), budgets))
+                .decorator(accessControl::serveAuthenticated)
+                .decorator(new OriginPolicy(config, security));
         addServices(builder, new Monitoring(coreLoop, streamApi::getStreamCount, budgets), budgets.input());
         server = builder.build();
         try {
@@ -91,13 +97,23 @@ final class ClientServer {
                 .awaitUninterruptibly();
     }
 
-    private ServerBuilder configureConnections(ServerBuilder builder, BufferBudgets budgets) {
+    private static ServerBuilder openPort(
+            InetSocketAddress address, TransportSecurity security, BufferBudgets budgets) {
+        if (security.usesTls()) {
+            return Server.builder()
+                    .https(address)
+                    .tlsProvider(new ClientTls(security))
+                    .childChannelPipelineCustomizer(pipeline -> ClientTls.installInterceptors(pipeline, budgets));
+        }
+        return Server.builder().http(address).childChannelPipelineCustomizer(pipeline -> {
+            Http1Interceptor.install(pipeline);
+            Http2Interceptor.install(pipeline, budgets);
+        });
+    }
+
+    private ServerBuilder configureConnections(ServerBuilder builder) {
         return builder.workerGroup(eventLoops, /* shutdownOnStop= */ false)
                 .defaultHostname("localhost") // Avoids a name lookup at start-up.
-                .childChannelPipelineCustomizer(pipeline -> {
-                    Http1Interceptor.install(pipeline);
-                    Http2Interceptor.install(pipeline, budgets);
-                })
                 .maxNumConnections(ClientLimits.MAX_CONNECTION_COUNT)
                 .http2MaxStreamsPerConnection(ClientLimits.MAX_CALLS_PER_CONNECTION)
                 .http1MaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES)
@@ -128,7 +144,10 @@ final class ClientServer {
 
         addPage(builder, "/healthz", monitoring::serveLiveness);
         addPage(builder, "/readyz", monitoring::serveReadiness);
-        addPage(builder, "/metrics", monitoring::serveMetrics);
+        addPage(builder, "/metrics", () -> {
+            accessControl.checkClusterReader(ServiceRequestContext.current());
+            return monitoring.serveMetrics();
+        });
     }
 
     private static void addPage(ServerBuilder builder, String path, Supplier<HttpResponse> page) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fenceq.core.BrokerCore;
+import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -34,6 +35,7 @@ final class ClientStream implements Http2Call.Listener {
     private final Http2Call call;
     private final HttpResponseWriter response;
     private final CoreAccess coreAccess;
+    private final Principal principal;
     private final CoreAccess.HandOff handOff;
     private final CoreLink coreLink = new CoreLink();
 
@@ -49,6 +51,7 @@ final class ClientStream implements Http2Call.Listener {
         this.call = call;
         this.response = response;
         this.coreAccess = coreAccess;
+        this.principal = coreAccess.accessControl.getPrincipal(context);
         this.handOff = coreAccess.getHandOff(context);
     }
 
@@ -92,7 +95,8 @@ final class ClientStream implements Http2Call.Listener {
             throw ApiException.createInvalidArgument("a frame has " + frame.getRequestsCount()
                     + " requests; the limit is " + ClientLimits.MAX_ELEMENT_COUNT);
         }
-        Problem problem = UnknownFields.findAtTopLevel(frame);
+        Problem problem = coreAccess.accessControl.findRevocation(principal);
+        if (problem == null) problem = UnknownFields.findAtTopLevel(frame);
         if (problem == null) problem = UnknownFields.findAtTopLevel(frame.getSubscription());
         if (problem != null) throw new ApiException(problem);
 
@@ -131,6 +135,13 @@ final class ClientStream implements Http2Call.Listener {
 
     private void sendFrame(ServerFrame frame) {
         if (isOutputEnded) return;
+        // The core sends a frame at least every 500 ms, so this also ends an idle stream.
+        Problem revocation = coreAccess.accessControl.findRevocation(principal);
+        if (revocation != null) {
+            finalProblem = revocation;
+            endOutput();
+            return;
+        }
         if (frame.hasProblem()) finalProblem = frame.getProblem();
         unansweredCount -= frame.getResponsesCount();
         call.sendMessage(frame);
@@ -167,7 +178,7 @@ final class ClientStream implements Http2Call.Listener {
         void open() {
             BrokerCore core = coreAccess.getAvailableCore();
             if (core != null) {
-                listener = core.acceptClient(this);
+                listener = core.acceptClient(principal, this);
                 return;
             }
             Problem problem = coreAccess.getUnavailableProblem();

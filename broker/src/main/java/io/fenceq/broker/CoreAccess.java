@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fenceq.core.BrokerCore;
+import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
@@ -30,12 +31,15 @@ final class CoreAccess {
     /** {@code toCore} is for use on one client event loop, and {@code fromCore} on the core thread. */
     record HandOff(Executor toCore, Executor fromCore) {}
 
+    final AccessControl accessControl;
+
     private final CoreLoop coreLoop;
     private final Map<EventExecutor, HandOff> handOffsByEventLoop = new HashMap<>();
     private final AtomicInteger unaryCallCount = new AtomicInteger();
     private volatile boolean isStopping;
 
-    CoreAccess(CoreLoop coreLoop, EventLoopGroup clientLoops) {
+    CoreAccess(CoreLoop coreLoop, EventLoopGroup clientLoops, AccessControl accessControl) {
+        this.accessControl = accessControl;
         this.coreLoop = coreLoop;
         for (EventExecutor clientLoop : clientLoops) {
             handOffsByEventLoop.put(
@@ -70,15 +74,19 @@ final class CoreAccess {
         return unaryCallCount.get() > 0;
     }
 
-    /** Makes a unary call. Both this method and the future's callbacks run on the event loop of {@code context}. */
+    /**
+     * Makes a unary call as the principal of {@code context}, on whose event loop this method and the future's
+     * callbacks run. Throws {@link ApiException} if there is no valid token.
+     */
     CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
+        Principal principal = accessControl.getPrincipal(context);
         unaryCallCount.incrementAndGet(); // Before isStopping is read, so that a stopping broker misses no call.
         if (isStopping) {
             unaryCallCount.decrementAndGet();
             return CompletableFuture.completedFuture(
                     Response.newBuilder().setProblem(STOPPING).build());
         }
-        UnaryCall call = new UnaryCall(getHandOff(context));
+        UnaryCall call = new UnaryCall(getHandOff(context), principal);
         call.handOff.toCore().execute(() -> call.submitInCore(request));
 
         // Armeria ends the requests of a closed HTTP/1 connection a second late, in which they could lease tasks.
@@ -96,12 +104,14 @@ final class CoreAccess {
     private final class UnaryCall {
         final HandOff handOff;
         final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final Principal principal;
         private boolean isCancelled;
 
         /** Core thread only; null once the core has answered. */
         private @Nullable Runnable cancellation;
 
-        UnaryCall(HandOff handOff) {
+        UnaryCall(HandOff handOff, Principal principal) {
+            this.principal = principal;
             this.handOff = handOff;
         }
 
@@ -112,13 +122,18 @@ final class CoreAccess {
                         .setProblem(getUnavailableProblem())
                         .build());
             } else {
-                cancellation = core.submit(request, this::respondInCore);
+                cancellation = core.submit(principal, request, this::respondInCore);
             }
         }
 
         private void respondInCore(Response result) {
             cancellation = null;
-            handOff.fromCore().execute(() -> response.complete(result));
+            // A poll can wait for longer than its token is valid. Other responses must still tell what was applied.
+            Problem revocation = result.hasLeaseTasks() ? accessControl.findRevocation(principal) : null;
+            Response checkedResult = revocation == null
+                    ? result
+                    : Response.newBuilder().setProblem(revocation).build();
+            handOff.fromCore().execute(() -> response.complete(checkedResult));
         }
 
         void cancelIfPending() {

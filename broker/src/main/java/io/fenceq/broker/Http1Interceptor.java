@@ -15,6 +15,16 @@ final class Http1Interceptor extends ChannelInboundHandlerAdapter {
         pipeline.addFirst(new Installer());
     }
 
+    /** Does nothing unless Armeria has added its HTTP/1 decoders to {@code pipeline}. */
+    static void insertAfterCodec(ChannelPipeline pipeline) {
+        pipeline.toMap().forEach((name, handler) -> {
+            // The class is not public.
+            if (handler.getClass().getSimpleName().equals("HttpServerCodec")) {
+                pipeline.addAfter(name, null, new Http1Interceptor());
+            }
+        });
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpRequest request) request.setUri(ApiTarget.escapeTarget(request.uri()));
@@ -35,14 +45,8 @@ final class Http1Interceptor extends ChannelInboundHandlerAdapter {
             remainingBytes -= prefixBytes;
             context.fireChannelRead(input.readRetainedSlice(prefixBytes));
             if (remainingBytes == 0) {
-                ChannelPipeline pipeline = context.pipeline();
-                pipeline.toMap().forEach((name, handler) -> {
-                    // The class is not public.
-                    if (handler.getClass().getSimpleName().equals("HttpServerCodec")) {
-                        pipeline.addAfter(name, null, new Http1Interceptor());
-                    }
-                });
-                pipeline.remove(this);
+                insertAfterCodec(context.pipeline());
+                context.pipeline().remove(this);
             }
             context.fireChannelRead(input);
         }

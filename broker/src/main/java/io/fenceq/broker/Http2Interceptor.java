@@ -48,7 +48,7 @@ final class Http2Interceptor extends Http2FrameListenerDecorator {
         });
     }
 
-    /** Extends {@code pipeline}, in which Armeria has not yet detected the HTTP version. */
+    /** Extends {@code pipeline}, before the first HTTP/2 frame is decoded. */
     static void install(ChannelPipeline pipeline, BufferBudgets budgets) {
         pipeline.addBefore(Iterables.getLast(pipeline.toMap().keySet()), null, new ChannelInboundHandlerAdapter() {
             @Override

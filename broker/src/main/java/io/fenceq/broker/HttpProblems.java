@@ -11,6 +11,7 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
@@ -31,6 +32,7 @@ final class HttpProblems implements ServerErrorHandler {
 
     static AggregatedHttpResponse renderProblem(ResponseHeadersBuilder headers, Problem problem) {
         if (problem.getRetryable()) headers.setInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        if (problem.getCode() == ErrorCode.UNAUTHENTICATED) headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         String document = JsonNodeFactory.instance
                 .objectNode()
                 .put("type", "about:blank")
@@ -61,9 +63,17 @@ final class HttpProblems implements ServerErrorHandler {
     /** Returns null to let Armeria choose a status, which it then passes to {@link #renderStatus}. */
     @Override
     public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
-        return Exceptions.peel(cause) instanceof ApiException refusal
-                ? renderProblem(refusal.getProblem()).toHttpResponse()
-                : null;
+        if (!(Exceptions.peel(cause) instanceof ApiException refusal)) return null;
+        MediaType contentType = context.request().contentType();
+        boolean isGrpc = context.sessionProtocol().isMultiplex()
+                && contentType != null
+                && GrpcSerializationFormats.PROTO.isAccepted(contentType);
+        if (!isGrpc) return renderProblem(refusal.getProblem()).toHttpResponse();
+        return HttpResponse.of(ResponseHeaders.builder(HttpStatus.OK)
+                .contentType(GrpcSerializationFormats.PROTO.mediaType())
+                .add(GrpcProblems.createTrailers(refusal.getProblem()))
+                .endOfStream(true)
+                .build());
     }
 
     @Override

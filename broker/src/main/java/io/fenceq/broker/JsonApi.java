@@ -31,10 +31,10 @@ final class JsonApi implements HttpService {
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-        checkOrigin(request);
         ApiTarget target = ApiTarget.parseEscaped(context.path());
         List<String> allowedMethods = new ArrayList<>();
         if (target.path().equals(STATUS_PATH)) {
+            coreAccess.accessControl.checkClusterReader(context);
             if (request.method() == HttpMethod.GET) return monitoring.serveStatus();
             allowedMethods.add(HttpMethod.GET.name());
         }
@@ -51,16 +51,6 @@ final class JsonApi implements HttpService {
                         .set(HttpHeaderNames.ALLOW, String.join(", ", allowedMethods));
         return HttpProblems.renderProblem(headers, Problems.create(ErrorCode.INVALID_ARGUMENT, detail))
                 .toHttpResponse();
-    }
-
-    /** Browsers send form content types to any host without asking, so any web page could otherwise change queues. */
-    private static void checkOrigin(HttpRequest request) {
-        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-        if (origin != null && !origin.endsWith("://" + request.authority())) {
-            throw new ApiException(Problems.create(
-                    ErrorCode.PERMISSION_DENIED,
-                    "requests from pages of another origin are refused: " + ApiException.quoteText(origin)));
-        }
     }
 
     private HttpResponse serveRoute(

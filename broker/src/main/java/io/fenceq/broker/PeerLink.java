@@ -42,11 +42,14 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     }
 
     static Link<GatewayFrame> connectToOwner(
-            CoreLoop coreLoop, Handshake local, Member owner, LinkListener<OwnerFrame> listener) {
+            CoreLoop coreLoop,
+            TransportSecurity security,
+            Handshake local,
+            Member owner,
+            LinkListener<OwnerFrame> listener) {
         PeerLink<OwnerFrame, GatewayFrame> link = new PeerLink<>(coreLoop, OwnerFrame.parser(), null);
         link.listener = listener;
-        link.connection = Connection.connect(
-                coreLoop.getEventLoop(), TransportSecurity.PLAINTEXT, owner.peerAddress(), local, link);
+        link.connection = Connection.connect(coreLoop.getEventLoop(), security, owner.peerAddress(), local, link);
         return link;
     }
 

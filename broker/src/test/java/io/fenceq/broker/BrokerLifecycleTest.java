@@ -105,7 +105,8 @@ class BrokerLifecycleTest {
                     new BrokerConfig("a", "127.0.0.1:0", used, null, 1, BUFFER_BUDGET_BYTES))) {
                 IOException failure = assertThrows(
                         IOException.class,
-                        () -> Broker.start(config, eventLoop -> new CompletableFuture<>(), cause -> {}));
+                        () -> Broker.start(
+                                config, BrokerSecurity.NONE, eventLoop -> new CompletableFuture<>(), cause -> {}));
                 assertTrue(
                         failure.getMessage().matches("cannot listen on " + used + ": .*in use"), failure.getMessage());
             }
@@ -121,7 +122,8 @@ class BrokerLifecycleTest {
                 .findFirst();
         assumeTrue(host.isPresent(), "this machine has only loopback addresses");
         var config = new BrokerConfig("a", host.get() + ":0", "127.0.0.1:0", null, 1, BUFFER_BUDGET_BYTES);
-        try (Broker broker = Broker.start(config, eventLoop -> new CompletableFuture<>(), cause -> {})) {
+        try (Broker broker =
+                Broker.start(config, BrokerSecurity.NONE, eventLoop -> new CompletableFuture<>(), cause -> {})) {
             assertTrue(broker.getHttpAddress().matches(host.get() + ":[1-9][0-9]*"), broker.getHttpAddress());
         }
     }

@@ -217,7 +217,8 @@ class HttpApiTest {
         try (Socket socket = new Socket()) {
             socket.connect(broker.getSocketAddress());
             String body = "{\"queues\":[\"abandoned\"],\"waitMillis\":60000}";
-            String head = "POST /v1/leases HTTP/1.1\r\nhost: a\r\ncontent-length: " + body.length() + "\r\n\r\n";
+            String head =
+                    "POST /v1/leases HTTP/1.1\r\nhost: localhost\r\ncontent-length: " + body.length() + "\r\n\r\n";
             socket.getOutputStream().write((head + body).getBytes(UTF_8));
             socket.shutdownOutput();
             assertEquals(-1, socket.getInputStream().read());

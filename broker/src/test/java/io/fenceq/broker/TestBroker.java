@@ -45,6 +45,7 @@ final class TestBroker implements AutoCloseable {
             throws IOException {
         broker = Broker.start(
                 new BrokerConfig(name, "127.0.0.1:0", "127.0.0.1:0", null, 2, bufferBudgetBytes),
+                BrokerSecurity.NONE,
                 storeConnector,
                 fatalError::set);
     }

@@ -37,20 +37,8 @@ final class BenchCommand implements Callable<Integer> {
 
     private record SearchStep(double offeredPerSecond, double completedPerSecond, double p99Millis, boolean passed) {}
 
-    @Option(
-            names = "--address",
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "The brokers' httpAddress values.")
-    List<String> addresses = new ArrayList<>();
-
-    @Option(
-            names = "--data-dir",
-            paramLabel = "DIR",
-            description = "The directory of a local cluster. Supplies the defaults of --address and --server-pids, and"
-                    + " the disk on which fdatasync is measured.")
-    @Nullable
-    Path dataDirectory;
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Option(names = "--workload", paramLabel = "FILE", description = "Required. See workloads/.")
     @Nullable
@@ -71,7 +59,8 @@ final class BenchCommand implements Callable<Integer> {
             names = "--server-pids",
             split = ",",
             paramLabel = "PID",
-            description = "The brokers and store nodes on this machine, whose CPU time per task is reported.")
+            description = "The brokers and store nodes on this machine, whose CPU time per task is reported"
+                    + " (default: those of --data-dir).")
     List<Long> serverPids = new ArrayList<>();
 
     @Option(names = "--seed", paramLabel = "N", description = "Determines arrivals, keys and queues (default: 1).")
@@ -107,7 +96,7 @@ final class BenchCommand implements Callable<Integer> {
         report.checkWritable();
         RunOptions options = createRunOptions();
         Percentiles fdatasyncMillis = DiskProbe.measureSyncLatency(
-                Objects.requireNonNullElse(dataDirectory, Path.of(System.getProperty("java.io.tmpdir"))));
+                Objects.requireNonNullElse(connection.dataDirectory, Path.of(System.getProperty("java.io.tmpdir"))));
         if (isSearch) {
             return searchHighestRate(workload, options, fdatasyncMillis);
         }
@@ -116,23 +105,14 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private RunOptions createRunOptions() throws IOException {
-        List<String> brokerAddresses = new ArrayList<>();
         List<Long> pids = new ArrayList<>();
-        if (dataDirectory != null) {
-            Path path = ClusterFile.getPath(dataDirectory);
-            ClusterFile cluster = ClusterFile.readFrom(dataDirectory)
-                    .orElseThrow(() -> new IOException("no cluster: " + path + " is missing"));
-            for (ClusterNode node : cluster.nodes()) {
-                if (node.httpAddress() != null) {
-                    brokerAddresses.add(node.httpAddress());
-                }
-                PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, node.name()))
-                        .ifPresent(process -> pids.add(process.pid()));
-            }
+        for (ClusterNode node : connection.readLocalNodes()) {
+            PidFile.findProcess(ClusterLayout.getPidFile(Objects.requireNonNull(connection.dataDirectory), node.name()))
+                    .ifPresent(process -> pids.add(process.pid()));
         }
-        checkArgument(!addresses.isEmpty() || dataDirectory != null, "bench requires --address or --data-dir");
         return new RunOptions(
-                addresses.isEmpty() ? brokerAddresses : addresses,
+                connection.getAddresses(),
+                connection.loadSecurity(),
                 seed,
                 generatorIndex,
                 startEpochSeconds * 1000,

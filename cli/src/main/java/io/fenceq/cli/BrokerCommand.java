@@ -2,10 +2,14 @@ package io.fenceq.cli;
 
 import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
+import io.fenceq.broker.BrokerSecurity;
+import io.fenceq.broker.auth.TokenRegistry;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,20 @@ final class BrokerCommand implements Callable<Integer> {
     int clientThreadCount = BrokerConfig.getDefaultClientThreadCount();
 
     @Mixin
+    NodeTlsOptions tls = new NodeTlsOptions();
+
+    @Option(names = "--tokens", paramLabel = "FILE", description = "Require clients to present one of these tokens.")
+    @Nullable
+    Path tokensFile;
+
+    @Option(
+            names = "--allowed-host",
+            split = ",",
+            paramLabel = "HOST",
+            description = "Further DNS names under which clients reach this broker, such as a load balancer's.")
+    List<String> allowedHosts = new ArrayList<>();
+
+    @Mixin
     ListenPolicy listenPolicy = new ListenPolicy();
 
     @Mixin
@@ -65,11 +83,21 @@ final class BrokerCommand implements Callable<Integer> {
                 advertisedHost,
                 clientThreadCount,
                 BrokerConfig.getDefaultBufferBudgetBytes());
-        listenPolicy.checkUnprotectedAddress(listenAddress, "TLS and tokens");
-        listenPolicy.checkUnprotectedAddress(peerListenAddress, "TLS");
+        BrokerSecurity security = loadSecurity();
         return runner.runNode(onFatalError -> Broker.start(
                 config,
-                eventLoop -> RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, storeAddresses, name),
+                security,
+                eventLoop -> RaftStoreClient.connect(eventLoop, security.transport(), storeAddresses, name),
                 onFatalError));
+    }
+
+    private BrokerSecurity loadSecurity() throws IOException {
+        TransportSecurity transport = tls.loadSecurity();
+        if (!transport.usesTls()) {
+            listenPolicy.checkUnprotectedAddress(listenAddress, NodeTlsOptions.OPTION_NAMES);
+            listenPolicy.checkUnprotectedAddress(peerListenAddress, NodeTlsOptions.OPTION_NAMES);
+        }
+        if (tokensFile == null) listenPolicy.checkUnprotectedAddress(listenAddress, "--tokens");
+        return new BrokerSecurity(transport, tokensFile == null ? null : new TokenRegistry(tokensFile), allowedHosts);
     }
 }

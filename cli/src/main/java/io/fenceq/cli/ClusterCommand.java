@@ -42,6 +42,11 @@ final class ClusterCommand {
         @Option(names = "--detach", description = "Return once the cluster is ready, and leave it running.")
         boolean isDetached;
 
+        // Off, because a cluster on loopback is for trying things with plain curl. Turn it on if other users share the
+        // machine, or to measure the cost of TLS. See journal/security.md.
+        @Option(names = "--secure", description = "Use TLS on every port and require a token. Creates the files.")
+        boolean isSecure;
+
         @Mixin
         StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
 
@@ -49,13 +54,19 @@ final class ClusterCommand {
         public Integer call() throws IOException, InterruptedException {
             ClusterOptions options = new ClusterOptions(
                     dataDirectory.path, brokerCount, storeCount, basePort, timeouts.rate, timeouts.timeoutMillis);
-            LocalCluster cluster = LocalCluster.start(options);
+            LocalCluster cluster = LocalCluster.start(
+                    options, node -> isSecure ? LocalSecurity.configureNode(options.dataDirectory(), node) : node);
             if (isDetached) cluster.detach();
 
             PrintStream out = System.out;
-            for (ClusterNode node : cluster.getBrokers()) printNode(node, "http://" + node.httpAddress());
+            for (ClusterNode node : cluster.getBrokers())
+                printNode(node, (isSecure ? "https://" : "http://") + node.httpAddress());
             for (ClusterNode node : cluster.getStores()) printNode(node, String.valueOf(node.address()));
             out.println("Client addresses: " + String.join(",", cluster.getHttpAddresses()));
+            if (isSecure) {
+                out.println("Certificate authority: " + LocalSecurity.getAuthorityFile(options.dataDirectory()));
+                out.println("Token for all actions: " + LocalSecurity.getAdminTokenFile(options.dataDirectory()));
+            }
             out.println("Logs and cluster.json: " + options.dataDirectory());
             if (isDetached) {
                 out.println("The cluster is ready. Stop it with: fenceq cluster down --data-dir "

@@ -20,6 +20,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             BrokerCommand.class,
             StoreCommand.class,
+            CertificatesCommand.class,
+            TokenCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
             SimulateCommand.class

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.client.ClientSecurity;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.TransportSecurity;
 import java.io.File;
@@ -38,10 +39,14 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, LaunchedNode> nodesByName = new LinkedHashMap<>();
     private final List<String> pausedNames = new ArrayList<>();
     private final Thread shutdownHook = new Thread(this::stopAllNodes, "fenceq-cluster-shutdown");
+    private final ClientSecurity clientSecurity;
+    private final TransportSecurity transportSecurity;
     private boolean isInitialized;
     private boolean isClosed;
 
-    private LocalCluster(Path dataDirectory, boolean isInitialized) {
+    private LocalCluster(Path dataDirectory, boolean isInitialized, boolean isSecure) throws IOException {
+        clientSecurity = isSecure ? LocalSecurity.loadClientSecurity(dataDirectory) : ClientSecurity.NONE;
+        transportSecurity = isSecure ? LocalSecurity.loadTransportSecurity(dataDirectory) : TransportSecurity.PLAINTEXT;
         this.dataDirectory = dataDirectory;
         this.isInitialized = isInitialized;
     }
@@ -68,8 +73,16 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("cannot create the data directory: " + FenceqCommand.describeFailure(e), e);
         }
 
+        boolean isSecure = LocalSecurity.isSecure(nodes);
+        checkArgument(
+                isSecure
+                        || existing.isEmpty()
+                        || !LocalSecurity.isSecure(existing.get().nodes()),
+                "the cluster in %s uses TLS and tokens, so it requires --secure",
+                dataDirectory);
+        if (isSecure) LocalSecurity.createFiles(dataDirectory, nodes);
         LocalCluster cluster = new LocalCluster(
-                dataDirectory, existing.map(ClusterFile::isInitialized).orElse(false));
+                dataDirectory, existing.map(ClusterFile::isInitialized).orElse(false), isSecure);
         Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
         try {
             for (ClusterNode node : nodes) cluster.launchNode(node);
@@ -187,6 +200,7 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public void close() {
         stopAllNodes();
+        transportSecurity.close();
         try {
             detach();
         } catch (IllegalStateException e) {
@@ -250,7 +264,7 @@ public final class LocalCluster implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
         while (!createClusterFile().isInitialized()) {
             try {
-                new StoreAdmin(TransportSecurity.PLAINTEXT)
+                new StoreAdmin(transportSecurity)
                         .initializeCluster(
                                 requireNonNull(getStores().get(0).address()), INITIALIZATION_ATTEMPT_TIMEOUT);
             } catch (IOException e) {
@@ -269,8 +283,10 @@ public final class LocalCluster implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             if (isExitFatal) checkNoNodeHasExited();
-            String obstacle = SettlementCheck.findBrokerObstacle(selectActiveNodes(getBrokers()));
-            if (obstacle == null) obstacle = SettlementCheck.findStoreObstacle(selectActiveNodes(getStores()));
+            String obstacle = SettlementCheck.findBrokerObstacle(clientSecurity, selectActiveNodes(getBrokers()));
+            if (obstacle == null)
+                obstacle = SettlementCheck.findStoreObstacle(
+                        new StoreAdmin(transportSecurity), selectActiveNodes(getStores()));
             if (obstacle == null) return;
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("the cluster did not settle within " + timeout.toSeconds() + " s: " + obstacle

@@ -4,19 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceq.client.ClientSecurity;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.NodeStatus;
-import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
-import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the nodes of a cluster whether they have finished starting and moving shards. */
@@ -27,14 +27,14 @@ final class SettlementCheck {
     private SettlementCheck() {}
 
     /** Returns why {@code brokers} disagree on the membership or lack their assigned shards, or null. */
-    static @Nullable String findBrokerObstacle(List<ClusterNode> brokers) {
+    static @Nullable String findBrokerObstacle(ClientSecurity security, List<ClusterNode> brokers) {
         if (brokers.isEmpty()) return "no broker is running";
         Set<String> expectedNames = brokers.stream().map(ClusterNode::name).collect(Collectors.toSet());
         Set<Long> viewVersions = new HashSet<>();
         for (ClusterNode broker : brokers) {
             JsonNode status;
             try {
-                status = fetchStatus(broker);
+                status = fetchStatus(security, broker);
             } catch (IOException e) {
                 return broker.name() + ": " + e.getMessage();
             }
@@ -55,11 +55,10 @@ final class SettlementCheck {
     }
 
     /** Returns why {@code stores} would not all count toward a majority after a crash, or null if they would. */
-    static @Nullable String findStoreObstacle(List<ClusterNode> stores) throws InterruptedException {
+    static @Nullable String findStoreObstacle(StoreAdmin admin, List<ClusterNode> stores) throws InterruptedException {
         for (ClusterNode store : stores) {
             try {
-                NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT)
-                        .getStatus(requireNonNull(store.address()), Duration.ofMillis(TIMEOUT_MILLIS));
+                NodeStatus status = admin.getStatus(requireNonNull(store.address()), Duration.ofMillis(TIMEOUT_MILLIS));
                 if (!status.groups().stream().allMatch(group -> group.canServeReads())) {
                     return store.name() + " has not caught up";
                 }
@@ -70,10 +69,15 @@ final class SettlementCheck {
         return null;
     }
 
-    private static JsonNode fetchStatus(ClusterNode broker) throws IOException {
-        var connection = (HttpURLConnection) URI.create("http://" + broker.httpAddress() + "/v1/status")
+    private static JsonNode fetchStatus(ClientSecurity security, ClusterNode broker) throws IOException {
+        var connection = (HttpURLConnection) security.createHttpUri(requireNonNull(broker.httpAddress()), "/v1/status")
                 .toURL()
                 .openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection https) {
+            https.setSSLSocketFactory(
+                    requireNonNull(security.getHttpSslContext()).getSocketFactory());
+        }
+        security.getHttpHeaders().forEach(connection::setRequestProperty);
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         boolean isOk = connection.getResponseCode() == HttpURLConnection.HTTP_OK;

@@ -2,6 +2,7 @@ package io.fenceq.cli;
 
 import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
+import io.fenceq.broker.BrokerSecurity;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
@@ -55,6 +56,7 @@ final class StartupTraining {
             new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(storeAddress, TIMEOUT);
             try (Broker broker = Broker.start(
                             brokerConfig,
+                            BrokerSecurity.NONE,
                             eventLoop -> RaftStoreClient.connect(
                                     eventLoop, TransportSecurity.PLAINTEXT, List.of(storeAddress), NAME),
                             NodeRunner::haltProcess);

@@ -76,6 +76,9 @@ final class StoreCommand implements Callable<Integer> {
     StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
 
     @Mixin
+    NodeTlsOptions tls = new NodeTlsOptions();
+
+    @Mixin
     ListenPolicy listenPolicy = new ListenPolicy();
 
     @Mixin
@@ -84,8 +87,11 @@ final class StoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoreNodeOptions options = createNodeOptions();
-        listenPolicy.checkUnprotectedAddress(options.listenAddress(), "TLS");
-        return runner.runNode(onFatalError -> StoreNode.start(options, TransportSecurity.PLAINTEXT, onFatalError));
+        TransportSecurity security = tls.loadSecurity();
+        if (!security.usesTls()) {
+            listenPolicy.checkUnprotectedAddress(options.listenAddress(), NodeTlsOptions.OPTION_NAMES);
+        }
+        return runner.runNode(onFatalError -> StoreNode.start(options, security, onFatalError));
     }
 
     private StoreNodeOptions createNodeOptions() {
@@ -112,9 +118,12 @@ final class StoreCommand implements Callable<Integer> {
         @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for all nodes.")
         int timeoutSeconds = 60;
 
+        @Mixin
+        NodeTlsOptions tls = new NodeTlsOptions();
+
         @Override
         public Integer call() throws IOException, InterruptedException {
-            new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, Duration.ofSeconds(timeoutSeconds));
+            tls.createStoreAdmin().initializeCluster(address, Duration.ofSeconds(timeoutSeconds));
             System.out.println("The cluster is initialized.");
             return 0;
         }
@@ -136,18 +145,17 @@ final class StoreCommand implements Callable<Integer> {
         @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for the change.")
         int timeoutSeconds = 600;
 
+        @Mixin
+        NodeTlsOptions tls = new NodeTlsOptions();
+
         @Override
         public Integer call() throws IOException, InterruptedException {
-            new StoreAdmin(TransportSecurity.PLAINTEXT)
-                    .getStatus(address, STATUS_TIMEOUT); // Reports a wrong address early.
+            StoreAdmin admin = tls.createStoreAdmin();
+            admin.getStatus(address, STATUS_TIMEOUT); // Reports a wrong address early.
             if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
-                new StoreAdmin(TransportSecurity.PLAINTEXT)
-                        .changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
+                admin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
             }
-            new StoreAdmin(TransportSecurity.PLAINTEXT)
-                    .getStatus(address, STATUS_TIMEOUT)
-                    .replicaNames()
-                    .forEach(System.out::println);
+            admin.getStatus(address, STATUS_TIMEOUT).replicaNames().forEach(System.out::println);
             return 0;
         }
     }

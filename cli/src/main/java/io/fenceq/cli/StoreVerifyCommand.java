@@ -3,13 +3,13 @@ package io.fenceq.cli;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.rpc.NodeStatus;
-import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -25,13 +25,16 @@ final class StoreVerifyCommand implements Callable<Integer> {
     @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for each group.")
     int timeoutSeconds = 600;
 
+    @Mixin
+    NodeTlsOptions tls = new NodeTlsOptions();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(addresses.get(0), STATUS_TIMEOUT);
+        StoreAdmin admin = tls.createStoreAdmin();
+        NodeStatus status = admin.getStatus(addresses.get(0), STATUS_TIMEOUT);
         List<String> replicaNames = status.replicaNames();
         for (int group = 0; group < status.groups().size(); group++) {
-            ChecksumReport report = new StoreAdmin(TransportSecurity.PLAINTEXT)
-                    .compareChecksums(addresses, group, Duration.ofSeconds(timeoutSeconds));
+            ChecksumReport report = admin.compareChecksums(addresses, group, Duration.ofSeconds(timeoutSeconds));
             if (report.hasMismatch()) {
                 throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
                         + new TreeMap<>(report.checksumByNode()));

@@ -76,6 +76,7 @@ final class BrokerConnection {
     private boolean isClosed;
     private boolean isFlushScheduled;
     private boolean isOutageLogged;
+    private String latestRefusal = "";
     private int addressIndex;
     private long lastRequestId;
 
@@ -172,6 +173,7 @@ final class BrokerConnection {
             isReady = true;
             if (isOutageLogged) logger.info("Connected to broker {}", stream.address);
             isOutageLogged = false;
+            latestRefusal = "";
             observer.onStreamReady();
             scheduleFlush();
         }
@@ -201,6 +203,7 @@ final class BrokerConnection {
     }
 
     private void handleRefusal(BrokerStream stream, Problem problem) {
+        latestRefusal = "; " + stream.address + ": " + problem.getDetail();
         boolean isFinal = stream == currentStream && !problem.getRetryable();
         closeStream(stream, problem.getCode() + ": " + problem.getDetail());
         if (!isFinal) return;
@@ -261,7 +264,7 @@ final class BrokerConnection {
         long nowMillis = environment.getTimeMillis();
         for (BrokerStream stream : List.copyOf(streams)) checkStream(stream, nowMillis);
         for (Exchange exchange : removeExpired(unsentExchanges, nowMillis)) {
-            String detail = "no broker was reachable at " + String.join(",", addresses);
+            String detail = "no broker was reachable at " + String.join(",", addresses) + latestRefusal;
             exchange.onResponse(Problems.createResponse(ErrorCode.UNAVAILABLE, detail), false);
         }
         if (!isClosed) observer.onTick();

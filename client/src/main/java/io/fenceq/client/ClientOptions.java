@@ -13,6 +13,7 @@ public final class ClientOptions {
     private final List<String> addresses;
     private @Nullable String preferredAddress;
     private @Nullable ClientResources resources;
+    private ClientSecurity security = ClientSecurity.NONE;
     private Duration callTimeout = Duration.ofSeconds(30);
     private int maxPendingCalls = 100_000;
     private long maxPendingBytes = 64L << 20;
@@ -49,6 +50,11 @@ public final class ClientOptions {
         return copyWith(copy -> copy.resources = resources);
     }
 
+    /** Sets TLS and the token. By default the client uses neither. */
+    public ClientOptions withSecurity(ClientSecurity security) {
+        return copyWith(copy -> copy.security = security);
+    }
+
     /** Limits a call with all its retries. Default 30 s. */
     public ClientOptions withCallTimeout(Duration callTimeout) {
         Durations.checkRange("callTimeout", callTimeout, Duration.ofMillis(1), Durations.MAX_TIMEOUT);
@@ -81,6 +87,10 @@ public final class ClientOptions {
         return resources;
     }
 
+    ClientSecurity getSecurity() {
+        return security;
+    }
+
     Duration getCallTimeout() {
         return callTimeout;
     }
@@ -97,6 +107,7 @@ public final class ClientOptions {
         var copy = new ClientOptions(addresses);
         copy.preferredAddress = preferredAddress;
         copy.resources = resources;
+        copy.security = security;
         copy.callTimeout = callTimeout;
         copy.maxPendingCalls = maxPendingCalls;
         copy.maxPendingBytes = maxPendingBytes;

@@ -53,8 +53,8 @@ public final class ClientResources implements AutoCloseable {
         return Thread.currentThread() instanceof EventLoopThread;
     }
 
-    ClientEnvironment createEnvironment() {
-        return new EventLoopEnvironment(eventLoops.next(), resolverExecutor, random);
+    ClientEnvironment createEnvironment(ClientSecurity security) {
+        return new EventLoopEnvironment(eventLoops.next(), resolverExecutor, random, security);
     }
 
     Executor getHandlerExecutor() {

@@ -23,8 +23,11 @@ final class EventLoopEnvironment implements ClientEnvironment {
     private final EventLoop eventLoop;
     private final Executor resolverExecutor;
     private final RandomGenerator random;
+    private final ClientSecurity security;
 
-    EventLoopEnvironment(EventLoop eventLoop, Executor resolverExecutor, RandomGenerator random) {
+    EventLoopEnvironment(
+            EventLoop eventLoop, Executor resolverExecutor, RandomGenerator random, ClientSecurity security) {
+        this.security = security;
         this.eventLoop = eventLoop;
         this.resolverExecutor = resolverExecutor;
         this.random = random;
@@ -54,7 +57,8 @@ final class EventLoopEnvironment implements ClientEnvironment {
     public Link<ClientFrame> connect(String address, LinkListener<ServerFrame> listener) {
         HostAndPort broker = HostAndPort.fromString(address);
         // One channel per stream: BrokerConnection decides when and where to reconnect, not gRPC.
-        ManagedChannel channel = NettyChannelBuilder.forAddress(broker.getHost(), broker.getPort())
+        ManagedChannel channel = security.configureChannel(
+                        NettyChannelBuilder.forAddress(broker.getHost(), broker.getPort()))
                 .eventLoopGroup(eventLoop)
                 .channelType(NioSocketChannel.class)
                 .executor(eventLoop)
@@ -63,8 +67,7 @@ final class EventLoopEnvironment implements ClientEnvironment {
                 .disableRetry()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_INBOUND_FRAME_BYTES)
-                .usePlaintext()
                 .build();
-        return GrpcLink.open(channel, this, listener);
+        return GrpcLink.open(channel, security.createMetadata(), this, listener);
     }
 }

@@ -43,7 +43,7 @@ public final class FenceqClient implements AutoCloseable {
     private FenceqClient(ClientOptions options) {
         this.options = options;
         this.resources = Objects.requireNonNullElseGet(options.getResources(), () -> ClientResources.create(1));
-        ClientEnvironment environment = resources.createEnvironment();
+        ClientEnvironment environment = resources.createEnvironment(options.getSecurity());
         this.producer = new Producer(environment, options);
         this.inbox = new CallInbox(environment);
     }
@@ -167,7 +167,7 @@ public final class FenceqClient implements AutoCloseable {
     public synchronized Worker startAsyncWorker(
             List<String> queues, WorkerOptions workerOptions, AsyncTaskHandler handler) {
         checkState(!isClosed, "the client is closed");
-        ClientEnvironment environment = resources.createEnvironment();
+        ClientEnvironment environment = resources.createEnvironment(options.getSecurity());
         var session = new WorkerSession(environment, options, queues, workerOptions, handler);
         var worker = new Worker(environment, session);
         workers.add(worker);

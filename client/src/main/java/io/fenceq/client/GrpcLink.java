@@ -1,9 +1,11 @@
 package io.fenceq.client;
 
+import com.google.common.base.Throwables;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.ServerFrame;
@@ -12,6 +14,9 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.netty.handler.ssl.NotSslRecordException;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,7 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
     private final ClientCall<ClientFrame, ServerFrame> call;
     private final ClientEnvironment environment;
     private final LinkListener<ServerFrame> listener;
+    private boolean wasAccepted;
     private boolean isClosed;
 
     private GrpcLink(ManagedChannel channel, ClientEnvironment environment, LinkListener<ServerFrame> listener) {
@@ -35,9 +41,13 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
         this.listener = listener;
     }
 
-    static GrpcLink open(ManagedChannel channel, ClientEnvironment environment, LinkListener<ServerFrame> listener) {
+    static GrpcLink open(
+            ManagedChannel channel,
+            Metadata headers,
+            ClientEnvironment environment,
+            LinkListener<ServerFrame> listener) {
         var link = new GrpcLink(channel, environment, listener);
-        link.call.start(link, new Metadata());
+        link.call.start(link, headers);
         link.call.request(Integer.MAX_VALUE);
         return link;
     }
@@ -58,6 +68,7 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
 
     @Override
     public void onMessage(ServerFrame frame) {
+        wasAccepted = true;
         if (!isClosed) listener.onFrame(frame);
     }
 
@@ -66,11 +77,24 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
         channel.shutdownNow();
         if (isClosed) return;
         logger.debug("The stream to {} ended: {}", channel.authority(), status);
-        Problem problem = trailers.get(Problems.TRAILER);
+        Problem problem = findProblem(status, trailers);
         if (problem != null)
             listener.onFrame(ServerFrame.newBuilder().setProblem(problem).build());
         if (isClosed) return;
         isClosed = true;
         listener.onClosed();
+    }
+
+    private @Nullable Problem findProblem(Status status, Metadata trailers) {
+        if (status.getCause() instanceof SSLException failure) {
+            // The message of NotSslRecordException may quote the input.
+            String reason = failure instanceof NotSslRecordException
+                    ? "the broker does not use TLS"
+                    : Throwables.getRootCause(failure).getMessage();
+            return Problems.create(ErrorCode.UNAVAILABLE, "TLS failed: " + reason);
+        }
+        Problem problem = trailers.get(Problems.TRAILER);
+        // The token that opened this stream has ended. The next stream may present its successor.
+        return wasAccepted && problem != null && problem.getCode() == ErrorCode.UNAUTHENTICATED ? null : problem;
     }
 }

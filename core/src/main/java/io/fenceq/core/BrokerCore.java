@@ -1,5 +1,7 @@
 package io.fenceq.core;
 
+import io.fenceq.core.access.AuditListener;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.core.lease.StorePipelines;
@@ -53,12 +55,16 @@ public final class BrokerCore {
      *
      * @return the action to run if the caller disconnects
      */
-    public Runnable submit(Request request, Consumer<Response> callback) {
-        return gateway.submit(request, callback);
+    public Runnable submit(Principal principal, Request request, Consumer<Response> callback) {
+        return gateway.submit(principal, request, callback);
     }
 
-    public LinkListener<ClientFrame> acceptClient(Link<ServerFrame> link) {
-        return gateway.acceptClient(link);
+    public LinkListener<ClientFrame> acceptClient(Principal principal, Link<ServerFrame> link) {
+        return gateway.acceptClient(principal, link);
+    }
+
+    public void setAuditListener(AuditListener listener) {
+        gateway.setAuditListener(listener);
     }
 
     public LinkListener<GatewayFrame> acceptPeer(Link<OwnerFrame> link) {

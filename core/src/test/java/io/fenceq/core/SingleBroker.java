@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
@@ -68,7 +69,7 @@ final class SingleBroker implements Clock {
     List<Response> submit(String request) {
         List<Response> responses = new ArrayList<>();
         try {
-            core.submit(TextFormat.parse(request, Request.class), responses::add);
+            core.submit(Principal.ANONYMOUS, TextFormat.parse(request, Request.class), responses::add);
         } catch (TextFormat.ParseException e) {
             throw new IllegalArgumentException(e);
         }

@@ -1,5 +1,7 @@
 package io.fenceq.core.common;
 
+import java.util.List;
+
 /** A selector is a queue name, or a prefix of queue names followed by "*". */
 public final class Selectors {
     private Selectors() {}
@@ -11,6 +13,17 @@ public final class Selectors {
     /** Returns the name, or the prefix without its "*". */
     public static String getStem(String selector) {
         return isPrefix(selector) ? selector.substring(0, selector.length() - 1) : selector;
+    }
+
+    /** Returns whether one of {@code selectors} matches every queue that {@code selector} matches. */
+    public static boolean includesSelector(List<String> selectors, String selector) {
+        for (String candidate : selectors) {
+            boolean isIncluded = isPrefix(candidate)
+                    ? selector.regionMatches(0, candidate, 0, candidate.length() - 1)
+                    : selector.equals(candidate);
+            if (isIncluded) return true;
+        }
+        return false;
     }
 
     public static String forPrefix(String prefix) {

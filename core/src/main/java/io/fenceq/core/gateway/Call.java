@@ -2,6 +2,7 @@ package io.fenceq.core.gateway;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 final class Call {
     private static final long TIMEOUT = 5 * SECOND;
 
+    final Principal principal;
     final long deadlineNanos;
 
     /** Whether a step may have been applied without its result being known. */
@@ -21,18 +23,19 @@ final class Call {
     private final Consumer<Response> callback;
     private boolean isAnswered;
 
-    Call(Context context, Consumer<Response> callback) {
-        this(context.getNanos() + TIMEOUT, callback);
+    Call(Context context, Principal principal, Consumer<Response> callback) {
+        this(principal, context.getNanos() + TIMEOUT, callback);
     }
 
-    private Call(long deadlineNanos, Consumer<Response> callback) {
+    private Call(Principal principal, long deadlineNanos, Consumer<Response> callback) {
+        this.principal = principal;
         this.deadlineNanos = deadlineNanos;
         this.callback = callback;
     }
 
     /** Returns a call with this call's deadline and an outcome of its own. */
     Call createPart(Consumer<Response> partCallback) {
-        return new Call(deadlineNanos, partCallback);
+        return new Call(principal, deadlineNanos, partCallback);
     }
 
     boolean isAnswered() {

@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway;
 
+import io.fenceq.core.access.Permissions;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
@@ -10,6 +12,7 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.Subscription;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,7 @@ final class ClientStream implements LinkListener<ClientFrame> {
     private static final int SILENT_CHECKS_BEFORE_CLOSE = 300;
 
     private final Gateway gateway;
+    private final Principal principal;
     private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
     private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
     private @Nullable StreamSession session;
@@ -30,8 +34,9 @@ final class ClientStream implements LinkListener<ClientFrame> {
     private boolean isGoingAway;
     private boolean isClosed;
 
-    ClientStream(Gateway gateway, FrameWriter.Outbox outbox, Link<ServerFrame> link) {
+    ClientStream(Gateway gateway, Principal principal, FrameWriter.Outbox outbox, Link<ServerFrame> link) {
         this.gateway = gateway;
+        this.principal = principal;
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         writer.append();
     }
@@ -90,10 +95,15 @@ final class ClientStream implements LinkListener<ClientFrame> {
     private @Nullable Problem subscribe(ClientFrame frame) {
         if (session != null)
             return Problems.create(ErrorCode.INVALID_ARGUMENT, "the stream already has a subscription");
-        Problem problem = gateway.validator.findProblem(frame.getSubscription());
+        Subscription requested = frame.getSubscription();
+        Problem problem = Permissions.findConsumerProblem(principal, requested.getQueuesList());
+        if (problem == null) problem = gateway.validator.findProblem(requested);
         if (problem != null) return problem;
-        gateway.closeSession(frame.getSubscription().getSessionId());
-        session = new StreamSession(gateway.pools, this, frame.getSubscription());
+        Subscription subscription = requested.toBuilder()
+                .setSessionId(principal.qualifySessionId(requested.getSessionId()))
+                .build();
+        gateway.closeSession(subscription.getSessionId());
+        session = new StreamSession(gateway.pools, this, subscription);
         if (isGoingAway) session.stop();
         return null;
     }
@@ -101,12 +111,12 @@ final class ClientStream implements LinkListener<ClientFrame> {
     private void submit(Request request) {
         long id = request.getId();
         if (!request.hasLeaseTasks()) {
-            gateway.submit(request, response -> sendResponse(id, response));
+            gateway.submit(principal, request, response -> sendResponse(id, response));
             return;
         }
         long pollId = gateway.pools.createId();
         cancellationsByPollId.put(pollId, () -> {});
-        Runnable cancellation = gateway.submit(request, response -> {
+        Runnable cancellation = gateway.submit(principal, request, response -> {
             cancellationsByPollId.remove(pollId);
             sendResponse(id, response);
         });

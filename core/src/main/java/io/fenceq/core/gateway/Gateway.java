@@ -3,6 +3,9 @@ package io.fenceq.core.gateway;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.PeerConnector;
+import io.fenceq.core.access.AuditListener;
+import io.fenceq.core.access.Permissions;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Admission;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
@@ -36,6 +39,7 @@ public final class Gateway {
     private final Polls polls;
     private final Set<ClientStream> streams = new LinkedHashSet<>();
     private final Timers.Timer streamTimer;
+    private AuditListener auditListener = (principal, request, response) -> {};
     private boolean isDraining;
 
     public Gateway(Context context, Membership membership, PeerConnector peers) {
@@ -54,8 +58,23 @@ public final class Gateway {
     }
 
     /** Calls {@code callback} once. Returns the action to run if the caller disconnects. */
-    public Runnable submit(Request request, Consumer<Response> callback) {
-        Problem problem = validator.findProblem(request);
+    public Runnable submit(Principal principal, Request request, Consumer<Response> callback) {
+        if (!Permissions.isOperatorAction(request)) {
+            return admitRequest(principal, Permissions.narrowListing(principal, request), callback);
+        }
+        return admitRequest(principal, request, response -> {
+            auditListener.onOperatorAction(principal, request, response);
+            callback.accept(response);
+        });
+    }
+
+    public void setAuditListener(AuditListener listener) {
+        auditListener = listener;
+    }
+
+    private Runnable admitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        Problem problem = Permissions.findProblem(principal, request);
+        if (problem == null) problem = validator.findProblem(request);
         if (problem != null || !admission.hasCapacity(request)) {
             callback.accept(
                     problem == null
@@ -68,13 +87,13 @@ public final class Gateway {
             admission.remove(request);
             callback.accept(response);
         };
-        if (request.hasLeaseTasks()) return polls.leaseTasks(request.getLeaseTasks(), admittedCallback);
-        startCall(new Call(context, admittedCallback), request);
+        if (request.hasLeaseTasks()) return polls.leaseTasks(principal, request.getLeaseTasks(), admittedCallback);
+        startCall(new Call(context, principal, admittedCallback), request);
         return () -> {};
     }
 
-    public LinkListener<ClientFrame> acceptClient(Link<ServerFrame> link) {
-        var stream = new ClientStream(this, outbox, link);
+    public LinkListener<ClientFrame> acceptClient(Principal principal, Link<ServerFrame> link) {
+        var stream = new ClientStream(this, principal, outbox, link);
         streams.add(stream);
         if (isRefusingStreams()) stream.sendGoAway();
         streamTimer.scheduleWithin(STREAM_CHECK_INTERVAL);

@@ -2,6 +2,7 @@ package io.fenceq.core.gateway;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.Timers;
 import io.fenceq.protocol.Problems;
@@ -32,8 +33,8 @@ final class Polls {
 
     private static final int MAX_REMEMBERED_RECEIPTS_PER_PENDING_ENQUEUE = 8;
 
-    /** A request ID is chosen by the client, so it repeats a result only for the same worker and the same queues. */
-    private record RequestKey(String requestId, String workerId, List<String> queues) {}
+    /** A request ID is chosen by the client, so it repeats a result only for the same caller, worker and queues. */
+    private record RequestKey(String principalName, String requestId, String workerId, List<String> queues) {}
 
     /** One request and its retries. */
     private static final class Exchange {
@@ -68,13 +69,17 @@ final class Polls {
     }
 
     /** Returns the action to run if the caller disconnects. */
-    Runnable leaseTasks(LeaseTasksRequest request, Consumer<Response> callback) {
+    Runnable leaseTasks(Principal principal, LeaseTasksRequest request, Consumer<Response> callback) {
         RequestKey key = request.getRequestId().isEmpty()
                 ? null
-                : new RequestKey(request.getRequestId(), request.getWorkerId(), List.copyOf(request.getQueuesList()));
+                : new RequestKey(
+                        principal.name(),
+                        request.getRequestId(),
+                        request.getWorkerId(),
+                        List.copyOf(request.getQueuesList()));
         Exchange known = key == null ? null : exchangesByKey.get(key);
         if (known != null && known.receipts != null) {
-            repeatLeases(known.receipts, callback);
+            repeatLeases(principal, known.receipts, callback);
             return () -> {};
         }
         Exchange exchange = known == null ? new Exchange() : known;
@@ -82,7 +87,7 @@ final class Polls {
         exchange.callback = callback;
         if (known == null) {
             if (key != null) exchangesByKey.put(key, exchange);
-            startPoll(request, key, exchange);
+            startPoll(principal, request, key, exchange);
         }
         return () -> {
             if (exchange.callback != callback) return;
@@ -100,12 +105,13 @@ final class Polls {
     void releaseTask(String receipt) {
         var release = ReleaseTaskRequest.newBuilder().setReceipt(receipt);
         taskRequests.routeByReceipt(
-                new Call(pools.context, response -> {}),
+                new Call(pools.context, Principal.ANONYMOUS, response -> {}),
                 Request.newBuilder().setReleaseTask(release).build());
     }
 
-    private void startPoll(LeaseTasksRequest request, @Nullable RequestKey key, Exchange exchange) {
-        var resolution = new Call(pools.context, failure -> {
+    private void startPoll(
+            Principal principal, LeaseTasksRequest request, @Nullable RequestKey key, Exchange exchange) {
+        var resolution = new Call(pools.context, principal, failure -> {
             if (key != null) exchangesByKey.remove(key);
             answer(exchange, failure);
         });
@@ -155,8 +161,8 @@ final class Polls {
     }
 
     /** Asks the owners again, which returns only the attempts that are still open, each with a new lease. */
-    private void repeatLeases(List<String> receipts, Consumer<Response> callback) {
-        var call = new Call(pools.context, callback);
+    private void repeatLeases(Principal principal, List<String> receipts, Consumer<Response> callback) {
+        var call = new Call(pools.context, principal, callback);
         Steps.<String, Optional<LeasedTask>>runAll(
                 receipts,
                 (receipt, onTask) -> {

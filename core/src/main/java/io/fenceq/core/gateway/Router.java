@@ -3,10 +3,12 @@ package io.fenceq.core.gateway;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.PeerConnector;
+import io.fenceq.core.access.Permissions;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.membership.Membership;
+import io.fenceq.core.proto.Caller;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
@@ -89,6 +91,10 @@ final class Router {
 
     /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
     void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
+        if (request.hasRequest() && Permissions.needsCaller(call.principal, request.getRequest())) {
+            request.setCaller(
+                    Caller.newBuilder().setName(call.principal.name()).addAllSelectors(call.principal.selectors()));
+        }
         sendStep(new Step(call, request.setId(nextRequestId++).build(), onResponse));
     }
 

@@ -26,6 +26,10 @@ final class RepairOperation extends TaskKeyOperation {
 
     @Override
     void runOnTask(QueuePartition partition, TaskRow task) {
+        if (repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS
+                && !CallerChecks.checkWholeGroup(this, partition)) {
+            return;
+        }
         String conflict = findConflict(task);
         if (conflict != null) {
             failAfterCommit(
@@ -36,8 +40,12 @@ final class RepairOperation extends TaskKeyOperation {
         }
 
         switch (repair.getAction()) {
-            case RETRY -> shard.lifecycle.retryTask(this, task, repair.getReason());
-            case REDRIVE -> shard.lifecycle.redriveTask(this, task, repair.getReason());
+            case RETRY ->
+                shard.lifecycle.retryTask(
+                        this, task, repair.getReason(), request.getCaller().getName());
+            case REDRIVE ->
+                shard.lifecycle.redriveTask(
+                        this, task, repair.getReason(), request.getCaller().getName());
             default -> {
                 if (!cancelTask(task)) return;
             }
@@ -77,7 +85,9 @@ final class RepairOperation extends TaskKeyOperation {
         boolean hasPosition = task.hasOrderingKey() && task.getState() != TaskState.DEAD_LETTERED;
         boolean includesSuccessors = hasPosition && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
         boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
-        if (canCancel) shard.lifecycle.cancelTask(task, repair.getReason());
+        if (canCancel)
+            shard.lifecycle.cancelTask(
+                    task, repair.getReason(), request.getCaller().getName());
         return canCancel;
     }
 
@@ -100,7 +110,9 @@ final class RepairOperation extends TaskKeyOperation {
         }
         List<TaskRow> successors = requireTasks(page);
         if (isWaiting()) return false;
-        for (TaskRow successor : successors) shard.lifecycle.cancelTask(successor, repair.getReason());
+        for (TaskRow successor : successors)
+            shard.lifecycle.cancelTask(
+                    successor, repair.getReason(), request.getCaller().getName());
         return true;
     }
 }

@@ -120,25 +120,25 @@ final class TaskLifecycle {
         if (requireKey(operation, task)) makeRunnable(task, 0);
     }
 
-    void retryTask(Operation operation, TaskRow task, String reason) {
+    void retryTask(Operation operation, TaskRow task, String reason, String actor) {
         if (!requireKey(operation, task)) return;
         task.record.clearFailureCount();
-        addEvent(task, TaskEvent.Type.RETRIED, reason);
+        addEvent(task, createEvent(TaskEvent.Type.RETRIED, reason).setActor(actor));
         makeRunnable(task, 0);
     }
 
     /** The caller has called {@link #requireKeyRelease}, or has already cancelled every successor. */
-    void cancelTask(TaskRow task, String reason) {
+    void cancelTask(TaskRow task, String reason, String actor) {
         if (task.record.getOutcome() == Outcome.OPEN) task.record.setOutcome(Outcome.CLOSED);
-        addEvent(task, TaskEvent.Type.CANCELLED, reason);
+        addEvent(task, createEvent(TaskEvent.Type.CANCELLED, reason).setActor(actor));
         retire(task, TaskState.CANCELLED);
     }
 
-    void redriveTask(Operation operation, TaskRow task, String reason) {
+    void redriveTask(Operation operation, TaskRow task, String reason, String actor) {
         task.requireBody(operation);
         if (!requireKey(operation, task)) return;
         task.record.clearFailureCount().setOutcome(Outcome.CLOSED);
-        addEvent(task, TaskEvent.Type.REDRIVEN, reason);
+        addEvent(task, createEvent(TaskEvent.Type.REDRIVEN, reason).setActor(actor));
         append(task, 0);
     }
 
@@ -321,9 +321,13 @@ final class TaskLifecycle {
     }
 
     private void addEvent(TaskRow task, TaskEvent.Type type, String detail) {
+        addEvent(task, createEvent(type, detail));
+    }
+
+    private static TaskEvent.Builder createEvent(TaskEvent.Type type, String detail) {
         int codePointCount = Math.min(detail.codePointCount(0, detail.length()), MAX_DETAIL_CODE_POINTS);
         String boundedDetail = detail.substring(0, detail.offsetByCodePoints(0, codePointCount));
-        addEvent(task, TaskEvent.newBuilder().setType(type).setDetail(boundedDetail));
+        return TaskEvent.newBuilder().setType(type).setDetail(boundedDetail);
     }
 
     private void addEvent(TaskRow task, TaskEvent.Builder event) {

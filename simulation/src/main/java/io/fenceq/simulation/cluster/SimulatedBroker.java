@@ -5,6 +5,7 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerOptions;
 import io.fenceq.core.Clock;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -92,7 +93,7 @@ public final class SimulatedBroker {
         node.run(() -> {
             scheduler.trace(() -> node.getName() + " <- " + clientName + " " + Network.formatMessage(request));
             Consumer<Response> check = checkers.observeRequest(clientName, request);
-            core.submit(request, response -> {
+            core.submit(Principal.ANONYMOUS, request, response -> {
                 scheduler.trace(() -> node.getName() + " -> " + clientName + " " + Network.formatMessage(response));
                 check.accept(response);
                 checkInvariant(result.complete(response), "%s was answered twice", request);
@@ -103,7 +104,9 @@ public final class SimulatedBroker {
 
     Network.Server<ClientFrame, ServerFrame> getClientServer() {
         return new Network.Server<>(
-                node, (clientName, link) -> checkers.observeStream(clientName, link, core::acceptClient));
+                node,
+                (clientName, link) -> checkers.observeStream(
+                        clientName, link, clientLink -> core.acceptClient(Principal.ANONYMOUS, clientLink)));
     }
 
     private Network.Server<GatewayFrame, OwnerFrame> getPeerServer() {

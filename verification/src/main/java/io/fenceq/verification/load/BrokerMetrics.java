@@ -1,7 +1,7 @@
 package io.fenceq.verification.load;
 
 import com.google.common.base.Splitter;
-import java.net.URI;
+import io.fenceq.client.ClientSecurity;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Adds up the increase of some counters at the brokers' /metrics endpoints, across restarts. Thread-safe. */
@@ -19,16 +20,19 @@ final class BrokerMetrics {
 
     private record Series(String address, String name) {}
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(TIMEOUT)
-            .build();
+    private final HttpClient http;
+    private final ClientSecurity security;
     private final List<String> addresses;
     private final Map<Series, Long> latestValues = new HashMap<>();
     private final Map<String, Long> increasesByName = new HashMap<>();
     private CompletableFuture<?> latestScrape = CompletableFuture.completedFuture(null);
 
-    BrokerMetrics(List<String> addresses) {
+    BrokerMetrics(List<String> addresses, ClientSecurity security) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+        Optional.ofNullable(security.getHttpSslContext()).ifPresent(builder::sslContext);
+        this.http = builder.build();
+        this.security = security;
         this.addresses = addresses;
     }
 
@@ -50,10 +54,10 @@ final class BrokerMetrics {
     }
 
     private CompletableFuture<?> scrapeBroker(String address) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))
-                .timeout(TIMEOUT)
-                .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        HttpRequest.Builder request = HttpRequest.newBuilder(security.createHttpUri(address, "/metrics"))
+                .timeout(TIMEOUT);
+        security.getHttpHeaders().forEach(request::header);
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenAccept(response -> {
                     if (response.statusCode() == 200) {
                         recordValues(address, response.body());

@@ -93,7 +93,7 @@ public final class LoadRun implements AutoCloseable {
                 .mapToObj(index -> FenceqClient.connect(createClientOptions(index)))
                 .toList();
         serverCpu = new CpuMeter(options.serverPids());
-        brokerMetrics = new BrokerMetrics(options.addresses());
+        brokerMetrics = new BrokerMetrics(options.addresses(), options.security());
         queues = new QueueAdmin(context, clients.subList(0, Math.min(clients.size(), MAX_ADMIN_CLIENTS)), CALL_TIMEOUT);
         producers = new ProducerPool(
                 context,
@@ -116,6 +116,7 @@ public final class LoadRun implements AutoCloseable {
         return ClientOptions.of(addresses)
                 .withPreferredAddress(addresses.get((offset + clientIndex) % addresses.size()))
                 .withResources(resources)
+                .withSecurity(options.security())
                 .withCallTimeout(CALL_TIMEOUT);
     }
 

@@ -2,6 +2,7 @@ package io.fenceq.verification.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.fenceq.client.ClientSecurity;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  */
 public record RunOptions(
         List<String> addresses,
+        ClientSecurity security,
         long seed,
         int generatorIndex,
         long startEpochMillis,
@@ -28,6 +30,6 @@ public record RunOptions(
 
     /** Returns the options of a single generator that starts at once and measures no CPU time. */
     public static RunOptions of(List<String> addresses, long seed, Consumer<String> progress) {
-        return new RunOptions(addresses, seed, 0, 0, List.of(), progress);
+        return new RunOptions(addresses, ClientSecurity.NONE, seed, 0, 0, List.of(), progress);
     }
 }

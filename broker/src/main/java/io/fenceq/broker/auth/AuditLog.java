@@ -1,0 +1,65 @@
+package io.fenceq.broker.auth;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.fenceq.core.access.Principal;
+import io.fenceq.protocol.v1.RepairResult;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.spi.LoggingEventBuilder;
+
+/** Writes one structured line per operator action. No such request has a field for a payload or a credential. */
+public final class AuditLog {
+    private static final Logger LOG = LoggerFactory.getLogger("io.fenceq.audit");
+    private static final int MAX_VALUE_CHARS = 600;
+
+    private AuditLog() {}
+
+    public static void recordOperatorAction(Principal principal, Request request, Response response) {
+        FieldDescriptor operation = Request.getDescriptor()
+                .findFieldByNumber(request.getOperationCase().getNumber());
+        LoggingEventBuilder line = LOG.atInfo()
+                .addKeyValue("operation", operation.getJsonName())
+                .addKeyValue("actor", principal.name())
+                .addKeyValue("tokenId", principal.tokenId())
+                .addKeyValue(
+                        "outcome",
+                        response.hasProblem() ? response.getProblem().getCode().name() : "OK");
+        line = addFields(line, (Message) request.getField(operation));
+        if (response.hasRepairTasks() && !request.getRepairTasks().getDryRun()) {
+            line = line.addKeyValue(
+                    "repairedTasks",
+                    response.getRepairTasks().getResultsList().stream()
+                            .filter(result -> !result.hasProblem())
+                            .map(RepairResult::getTask)
+                            .map(task -> task.getPartition() + "/" + task.getTaskId())
+                            .toList());
+        }
+        line.log("Operator action");
+    }
+
+    static void recordTokenChange(String operation, Token token) {
+        LOG.atInfo()
+                .addKeyValue("operation", operation)
+                .addKeyValue("tokenName", token.name())
+                .addKeyValue("tokenId", token.id())
+                .addKeyValue("actions", token.actions().toString())
+                .addKeyValue("queues", token.queues())
+                .addKeyValue("expiresAt", token.expiresAt())
+                .log("Token change");
+    }
+
+    private static LoggingEventBuilder addFields(LoggingEventBuilder line, Message message) {
+        for (var field : message.getAllFields().entrySet()) {
+            line = field.getValue() instanceof Message nested
+                    ? addFields(line, nested)
+                    : line.addKeyValue(
+                            field.getKey().getJsonName(),
+                            Ascii.truncate(field.getValue().toString(), MAX_VALUE_CHARS, "..."));
+        }
+        return line;
+    }
+}

@@ -1,0 +1,9 @@
+package io.fenceq.core.access;
+
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+
+/** Receives each request that needs {@link Action#ADMINISTER}, with its response, whether it succeeded or not. */
+public interface AuditListener {
+    void onOperatorAction(Principal principal, Request request, Response response);
+}

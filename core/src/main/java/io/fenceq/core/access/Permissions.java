@@ -1,0 +1,161 @@
+package io.fenceq.core.access;
+
+import com.google.common.base.Ascii;
+import io.fenceq.core.common.Selectors;
+import io.fenceq.core.proto.Caller;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.CreateQueueRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ListQueuesRequest;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which requests a principal may make, from the names in them. Only the owner knows the queue of a receipt and
+ * the queues of an ordering group, so it checks those against the {@link Caller}.
+ */
+public final class Permissions {
+    private static final int MAX_QUOTED_CHARS = 255;
+
+    private Permissions() {}
+
+    /** Returns why {@code principal} may not make {@code request}, which need not be valid, or null if it may. */
+    public static @Nullable Problem findProblem(Principal principal, Request request) {
+        if (principal.isAnonymous()) return null;
+        return switch (request.getOperationCase()) {
+            case ENQUEUE_TASK ->
+                findProblem(principal, Action.PRODUCE, request.getEnqueueTask().getQueue());
+            case ENQUEUE_TASKS ->
+                findBatchProblem(principal, request.getEnqueueTasks().getTasksList());
+            case LEASE_TASKS ->
+                findConsumerProblem(principal, request.getLeaseTasks().getQueuesList());
+            case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> findActionProblem(principal, Action.CONSUME);
+            // Any action suffices, because producers need the ordering group and workers the lease duration.
+            case GET_QUEUE ->
+                findReachProblem(principal, "queue", request.getGetQueue().getQueue());
+            case GET_TASK ->
+                findProblem(principal, Action.READ, request.getGetTask().getQueue());
+            case LIST_TASKS ->
+                findProblem(principal, Action.READ, request.getListTasks().getQueue());
+            case GET_ORDERING_KEY ->
+                findProblem(principal, Action.READ, request.getGetOrderingKey().getQueue());
+            case LIST_QUEUES -> findListingProblem(principal, request.getListQueues());
+            case CREATE_QUEUE -> findCreationProblem(principal, request.getCreateQueue());
+            case UPDATE_QUEUE ->
+                findProblem(
+                        principal, Action.ADMINISTER, request.getUpdateQueue().getQueue());
+            case DELETE_QUEUE ->
+                findProblem(
+                        principal, Action.ADMINISTER, request.getDeleteQueue().getQueue());
+            case UPDATE_ORDERING_KEY ->
+                findProblem(
+                        principal,
+                        Action.ADMINISTER,
+                        request.getUpdateOrderingKey().getQueue());
+            case REPAIR_TASK ->
+                findProblem(
+                        principal, Action.ADMINISTER, request.getRepairTask().getQueue());
+            case REPAIR_TASKS ->
+                findProblem(
+                        principal, Action.ADMINISTER, request.getRepairTasks().getQueue());
+            case OPERATION_NOT_SET -> null; // Invalid for everyone.
+        };
+    }
+
+    public static @Nullable Problem findProblem(Principal principal, Action action, String selector) {
+        Problem problem = findActionProblem(principal, action);
+        return problem != null ? problem : findReachProblem(principal, "queue", selector);
+    }
+
+    public static @Nullable Problem findConsumerProblem(Principal principal, List<String> selectors) {
+        for (String selector : selectors) {
+            Problem problem = findProblem(principal, Action.CONSUME, selector);
+            if (problem != null) return problem;
+        }
+        return null;
+    }
+
+    public static boolean isOperatorAction(Request request) {
+        return switch (request.getOperationCase()) {
+            case CREATE_QUEUE, UPDATE_QUEUE, DELETE_QUEUE, UPDATE_ORDERING_KEY, REPAIR_TASK, REPAIR_TASKS -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether the owner needs to know who made {@code request}. */
+    public static boolean needsCaller(Principal principal, Request request) {
+        if (principal.isAnonymous()) return false;
+        return switch (request.getOperationCase()) {
+            case ENQUEUE_TASK, ENQUEUE_TASKS -> false;
+            case REPAIR_TASK -> true;
+            default -> !principal.canReach(Principal.ALL_QUEUES);
+        };
+    }
+
+    /** Limits a listing of queues to the principal's prefix, if exactly one of its selectors lies within the listing. */
+    public static Request narrowListing(Principal principal, Request request) {
+        if (!request.hasListQueues()) return request;
+        String prefix = request.getListQueues().getPrefix();
+        List<String> selectors = principal.selectors().stream()
+                .filter(selector -> selector.startsWith(prefix))
+                .toList();
+        if (principal.canReach(Selectors.forPrefix(prefix))
+                || selectors.size() != 1
+                || !Selectors.isPrefix(selectors.get(0))) {
+            return request;
+        }
+        return request.toBuilder()
+                .setListQueues(request.getListQueues().toBuilder().setPrefix(Selectors.getStem(selectors.get(0))))
+                .build();
+    }
+
+    private static @Nullable Problem findBatchProblem(Principal principal, List<EnqueueTaskRequest> tasks) {
+        for (EnqueueTaskRequest task : tasks) {
+            Problem problem = findProblem(principal, Action.PRODUCE, task.getQueue());
+            if (problem != null) return problem;
+        }
+        return null;
+    }
+
+    /** A page token is a queue name at which the scan starts, and the next token would be a name beside it. */
+    private static @Nullable Problem findListingProblem(Principal principal, ListQueuesRequest listing) {
+        Problem problem = findProblem(principal, Action.READ, Selectors.forPrefix(listing.getPrefix()));
+        if (problem != null
+                || principal.canReach(Principal.ALL_QUEUES)
+                || listing.getPageToken().isEmpty()
+                || listing.getPageToken().startsWith(listing.getPrefix())) {
+            return problem;
+        }
+        return createDenial(principal, "may not use a pageToken outside of the listed prefix");
+    }
+
+    /** A queue can hold up the ordering keys of its whole group, so the group's name must be within reach too. */
+    private static @Nullable Problem findCreationProblem(Principal principal, CreateQueueRequest creation) {
+        Problem problem = findProblem(principal, Action.ADMINISTER, creation.getQueue());
+        return problem != null || creation.getOrderingGroup().isEmpty()
+                ? problem
+                : findReachProblem(principal, "orderingGroup", creation.getOrderingGroup());
+    }
+
+    private static @Nullable Problem findActionProblem(Principal principal, Action action) {
+        return principal.actions().contains(action)
+                ? null
+                : createDenial(principal, "lacks action=" + action + "; it has " + principal.actions());
+    }
+
+    private static @Nullable Problem findReachProblem(Principal principal, String field, String selector) {
+        return principal.canReach(selector)
+                ? null
+                : createDenial(
+                        principal,
+                        "does not cover " + field + "=" + Ascii.truncate(selector, MAX_QUOTED_CHARS, "...")
+                                + "; it covers " + principal.selectors());
+    }
+
+    private static Problem createDenial(Principal principal, String reason) {
+        return Problems.create(ErrorCode.PERMISSION_DENIED, "token " + principal.name() + " " + reason);
+    }
+}

@@ -1,0 +1,45 @@
+package io.fenceq.core.shard;
+
+import io.fenceq.core.common.Selectors;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.protocol.v1.ErrorCode;
+
+/** The permission checks that only the owner can make. Each returns false after it has failed the operation. */
+final class CallerChecks {
+    private CallerChecks() {}
+
+    /** A completed or cancelled task no longer records its queue, and no receipt can change it. */
+    static boolean checkReceipt(RequestOperation operation, TaskRow task) {
+        if (!operation.request.hasCaller()
+                || !task.exists()
+                || TaskRow.isRetired(task.record)
+                || canReach(operation, operation.shard.getPartition(task))) {
+            return true;
+        }
+        return denyOperation(operation, "does not cover the queue of the receipt");
+    }
+
+    /** Every queue with a task in this partition of the group has a {@link QueuePartition} in this shard. */
+    static boolean checkWholeGroup(RequestOperation operation, QueuePartition partition) {
+        if (!operation.request.hasCaller()) return true;
+        var group = partition.getDescriptor().getGroup();
+        for (QueuePartition other : operation.shard.getPartitions()) {
+            QueueDescriptor queue = other.getDescriptor();
+            if (queue.getGroup().getGroupId() == group.getGroupId() && !canReach(operation, other)) {
+                return denyOperation(operation, "does not cover all queues of orderingGroup=" + group.getName());
+            }
+        }
+        return true;
+    }
+
+    private static boolean canReach(RequestOperation operation, QueuePartition partition) {
+        return Selectors.includesSelector(operation.request.getCaller().getSelectorsList(), partition.getQueueName());
+    }
+
+    private static boolean denyOperation(RequestOperation operation, String reason) {
+        operation.failAfterCommit(
+                ErrorCode.PERMISSION_DENIED,
+                "token " + operation.request.getCaller().getName() + " " + reason);
+        return false;
+    }
+}

@@ -21,6 +21,7 @@
     <module>store-api</module>
     <module>store-testkit</module>
     <module>store-raft</module>
+    <module>store-postgres</module>
     <module>core</module>
     <module>broker</module>
     <module>client</module>
@@ -60,6 +61,7 @@
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-api</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-raft</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-postgres</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-core</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-client</artifactId><version>${project.version}</version></dependency>

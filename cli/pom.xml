@@ -9,6 +9,7 @@
   <dependencies>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-raft</artifactId></dependency>
+    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-postgres</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-verification</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><scope>runtime</scope><exclusions><exclusion><groupId>org.junit.jupiter</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency>

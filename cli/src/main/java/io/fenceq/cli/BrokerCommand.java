@@ -4,8 +4,7 @@ import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
 import io.fenceq.broker.BrokerSecurity;
 import io.fenceq.broker.auth.TokenRegistry;
-import io.fenceq.store.raft.client.RaftStoreClient;
-import io.fenceq.transport.Addresses;
+import io.fenceq.store.WriteTimeouts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -29,10 +29,10 @@ final class BrokerCommand implements Callable<Integer> {
     @Option(
             names = "--store",
             required = true,
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "The addresses of the store nodes.")
-    List<String> storeAddresses = List.of();
+            paramLabel = StoreLocation.PARAMETER_LABEL,
+            description = StoreLocation.DESCRIPTION,
+            showDefaultValue = Visibility.NEVER)
+    String store = "";
 
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "The address for gRPC and HTTP clients.")
     String listenAddress = "127.0.0.1:7400";
@@ -71,11 +71,14 @@ final class BrokerCommand implements Callable<Integer> {
     ListenPolicy listenPolicy = new ListenPolicy();
 
     @Mixin
+    StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
+
+    @Mixin
     NodeRunner runner = new NodeRunner();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        storeAddresses.forEach(Addresses::parseAddress);
+        StoreLocation location = StoreLocation.parse(store, new WriteTimeouts(timeouts.rate, timeouts.timeoutMillis));
         BrokerConfig config = new BrokerConfig(
                 name,
                 listenAddress,
@@ -85,10 +88,7 @@ final class BrokerCommand implements Callable<Integer> {
                 BrokerConfig.getDefaultBufferBudgetBytes());
         BrokerSecurity security = loadSecurity();
         return runner.runNode(onFatalError -> Broker.start(
-                config,
-                security,
-                eventLoop -> RaftStoreClient.connect(eventLoop, security.transport(), storeAddresses, name),
-                onFatalError));
+                config, security, eventLoop -> location.connect(eventLoop, security.transport(), name), onFatalError));
     }
 
     private BrokerSecurity loadSecurity() throws IOException {

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary cluster whose network and disks can be made to fail, without privileges. Each node listens on 127.0.0.1,
@@ -44,9 +45,17 @@ final class ChaosCluster implements AutoCloseable {
     private final FaultyNetwork network = new FaultyNetwork();
     private final TemporaryCluster temporary;
 
-    ChaosCluster(double storeTimeoutRate) throws IOException, InterruptedException {
+    private final @Nullable ChaosDatabase database;
+
+    /** With a {@code database}, which the caller closes, the cluster has no store nodes. */
+    ChaosCluster(double storeTimeoutRate, @Nullable ChaosDatabase database) throws IOException, InterruptedException {
+        this.database = database;
         try {
-            temporary = TemporaryCluster.start(storeTimeoutRate, STORE_TIMEOUT_MILLIS, this::routeThroughProxies);
+            temporary = TemporaryCluster.start(
+                    storeTimeoutRate,
+                    STORE_TIMEOUT_MILLIS,
+                    database == null ? null : database.getUrl(),
+                    this::routeThroughProxies);
         } catch (UncheckedIOException e) {
             network.close();
             throw new IOException("cannot start a proxy on " + PROXY_HOST + ": " + e.getMessage(), e);
@@ -61,7 +70,11 @@ final class ChaosCluster implements AutoCloseable {
             startProxy(node, requireNonNull(node.httpAddress()), input -> new Greeting(CLIENTS, new byte[0]));
             startProxy(node, node.findOption("--peer-listen"), ChaosCluster::readHandshake);
             return node.withOption("--advertise-host", PROXY_HOST)
-                    .withOption("--store", toProxyAddresses(node.findOption("--store")));
+                    .withOption(
+                            "--store",
+                            database == null
+                                    ? toProxyAddresses(node.findOption("--store"))
+                                    : database.startProxies(network, node.name()));
         }
         String address = requireNonNull(node.address());
         startProxy(node, address, ChaosCluster::readHandshake);
@@ -98,6 +111,11 @@ final class ChaosCluster implements AutoCloseable {
 
     TemporaryCluster getTemporaryCluster() {
         return temporary;
+    }
+
+    @Nullable
+    ChaosDatabase getDatabase() {
+        return database;
     }
 
     FaultyNetwork getNetwork() {

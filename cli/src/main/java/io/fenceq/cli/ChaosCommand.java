@@ -1,5 +1,8 @@
 package io.fenceq.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceq.store.postgres.LocalPostgres;
 import io.fenceq.verification.chaos.FaultSchedule;
 import io.fenceq.verification.chaos.FaultSchedule.Fault;
 import io.fenceq.verification.chaos.FaultType;
@@ -46,6 +49,12 @@ final class ChaosCommand implements Callable<Integer> {
             description = "The faults to inject (default: all): ${COMPLETION-CANDIDATES}.")
     List<FaultType> faultTypes = new ArrayList<>();
 
+    @Option(
+            names = "--postgres",
+            description = "Use a temporary PostgreSQL primary and synchronous standby as the store. "
+                    + LocalPostgres.BIN_VARIABLE + " must name the directory of initdb.")
+    boolean usesPostgres;
+
     @Option(names = "--workload", paramLabel = "FILE", description = "Instead of the built-in workload.")
     @Nullable
     Path workloadFile;
@@ -69,7 +78,10 @@ final class ChaosCommand implements Callable<Integer> {
                 workloadFile == null
                         ? WorkloadReader.readBuiltIn("chaos", workloadOptions.getOverrides())
                         : WorkloadReader.readFile(workloadFile, workloadOptions.getOverrides()));
-        try (var chaosCluster = new ChaosCluster(FaultInjector.STORE_TIMEOUT_RATES.get(0))) {
+        for (FaultType type : faultTypes)
+            checkArgument(supportsFault(type), "the fault %s does not apply to this store", type);
+        try (var database = usesPostgres ? new ChaosDatabase() : null;
+                var chaosCluster = new ChaosCluster(FaultInjector.STORE_TIMEOUT_RATES.get(0), database)) {
             TemporaryCluster temporary = chaosCluster.getTemporaryCluster();
             report.printLine("Seed " + seed + "; the cluster's logs are in " + temporary.getDirectory());
             RunResult result = runWithFaults(workload, chaosCluster);
@@ -110,7 +122,7 @@ final class ChaosCommand implements Callable<Integer> {
             try {
                 checkNodesAreRunning(chaosCluster.getTemporaryCluster().getNodes(), cluster);
                 cluster.waitUntilSettled(SETTLE_TIMEOUT);
-                chaosCluster.getTemporaryCluster().checkReplicasAgree();
+                if (!usesPostgres) chaosCluster.getTemporaryCluster().checkReplicasAgree();
             } catch (IOException e) {
                 harnessFailures.add("after the run: " + e.getMessage());
             }
@@ -122,6 +134,7 @@ final class ChaosCommand implements Callable<Integer> {
     private void injectFaults(FaultType.Layer layer, FaultInjector injector, LocalCluster cluster, long endNanos) {
         List<FaultType> types = Arrays.stream(FaultType.values())
                 .filter(type -> type.getLayer() == layer && (faultTypes.isEmpty() || faultTypes.contains(type)))
+                .filter(this::supportsFault)
                 .toList();
         var schedule = new FaultSchedule(types, seed ^ layer.name().hashCode());
         while (!types.isEmpty() && harnessFailures.isEmpty()) {
@@ -145,6 +158,10 @@ final class ChaosCommand implements Callable<Integer> {
                 harnessFailures.add("at " + fault.type() + ": " + FenceqCommand.describeFailure(e));
             }
         }
+    }
+
+    private boolean supportsFault(FaultType type) {
+        return usesPostgres ? ChaosDatabase.supportsFault(type) : type != FaultType.FAIL_OVER_DATABASE;
     }
 
     private static void checkNodesAreRunning(List<ClusterNode> nodes, LocalCluster cluster) throws IOException {

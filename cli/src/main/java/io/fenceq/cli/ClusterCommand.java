@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -34,6 +36,14 @@ final class ClusterCommand {
         int storeCount = 3;
 
         @Option(
+                names = "--store",
+                paramLabel = "URL",
+                showDefaultValue = Visibility.NEVER,
+                description = "The JDBC URL of a PostgreSQL database to use instead of store nodes.")
+        @Nullable
+        String databaseUrl;
+
+        @Option(
                 names = "--base-port",
                 paramLabel = "PORT",
                 description = "The first of two ports per broker and one per store node. 0 selects free ports.")
@@ -53,7 +63,13 @@ final class ClusterCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
             ClusterOptions options = new ClusterOptions(
-                    dataDirectory.path, brokerCount, storeCount, basePort, timeouts.rate, timeouts.timeoutMillis);
+                    dataDirectory.path,
+                    brokerCount,
+                    storeCount,
+                    basePort,
+                    timeouts.rate,
+                    timeouts.timeoutMillis,
+                    databaseUrl);
             LocalCluster cluster = LocalCluster.start(
                     options, node -> isSecure ? LocalSecurity.configureNode(options.dataDirectory(), node) : node);
             if (isDetached) cluster.detach();

@@ -45,7 +45,12 @@ final class ClusterLayout {
             List<String> command = createCommand(javaCommand, directory, ClusterNode.BROKER_ROLE, name);
             command.add("--listen=" + httpAddress);
             command.add("--peer-listen=" + formatAddress(firstPeerPort + index));
-            command.add("--store=" + String.join(",", addressByStoreName.values()));
+            if (options.databaseUrl() == null) {
+                command.add("--store=" + String.join(",", addressByStoreName.values()));
+            } else {
+                command.add("--store=" + options.databaseUrl());
+                addTimeoutOptions(command, options);
+            }
             nodes.add(new ClusterNode(
                     name, ClusterNode.BROKER_ROLE, 0, httpAddress, null, null, getLogFile(directory, name), command));
         }
@@ -56,8 +61,7 @@ final class ClusterLayout {
             List<String> command = createCommand(javaCommand, directory, ClusterNode.STORE_ROLE, name);
             command.add("--data-dir=" + storeDirectory);
             command.add("--nodes=" + storeNodes);
-            command.add("--store-timeout-rate=" + options.storeTimeoutRate());
-            command.add("--store-timeout-millis=" + options.storeTimeoutMillis());
+            addTimeoutOptions(command, options);
             nodes.add(new ClusterNode(
                     name,
                     ClusterNode.STORE_ROLE,
@@ -83,6 +87,11 @@ final class ClusterLayout {
         List<String> command = new ArrayList<>(javaCommand);
         command.addAll(List.of(role, "--name=" + name, "--pid-file=" + getPidFile(dataDirectory, name)));
         return command;
+    }
+
+    private static void addTimeoutOptions(List<String> command, ClusterOptions options) {
+        command.add("--store-timeout-rate=" + options.storeTimeoutRate());
+        command.add("--store-timeout-millis=" + options.storeTimeoutMillis());
     }
 
     private static String formatAddress(int port) {

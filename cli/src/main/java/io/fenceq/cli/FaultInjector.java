@@ -1,6 +1,7 @@
 package io.fenceq.cli;
 
 import io.fenceq.verification.chaos.FaultSchedule.Fault;
+import io.fenceq.verification.chaos.FaultType;
 import io.fenceq.verification.chaos.FaultyNetwork.Route;
 import io.fenceq.verification.load.LoadRun;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Injects one fault, undoes it after its duration, and waits until the affected nodes are back. */
 final class FaultInjector {
-    /** A chaos run starts at the first rate; each rolling restart of the store moves to the next. */
+    /** A chaos run starts at the first rate; each rolling restart of the nodes that inject them moves to the next. */
     static final List<Double> STORE_TIMEOUT_RATES = List.of(0.005, 0.2, 0.02, 0.1);
 
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
@@ -40,7 +41,9 @@ final class FaultInjector {
         this.cluster = temporary.getCluster();
         this.run = run;
         brokers = cluster.getBrokers().stream().map(ClusterNode::name).toList();
-        stores = cluster.getStores().stream().map(ClusterNode::name).toList();
+        stores = chaosCluster.getDatabase() != null
+                ? List.of(ChaosDatabase.NAME)
+                : cluster.getStores().stream().map(ClusterNode::name).toList();
     }
 
     void injectFault(Fault fault) throws IOException, InterruptedException {
@@ -50,6 +53,12 @@ final class FaultInjector {
         Direction oneWay = random.nextBoolean() ? Direction.OUTBOUND : Direction.INBOUND;
         long millis = fault.durationMillis();
         List<String> allNodes = Stream.concat(brokers.stream(), stores.stream()).toList();
+        ChaosDatabase database = chaosCluster.getDatabase();
+        if (database != null && fault.type().getLayer() == FaultType.Layer.STORE) {
+            if (fault.type() == FaultType.KILL_ALL_NODES) killBrokersAndDatabase(database, millis);
+            else database.injectFault(fault.type(), millis, random, run::recordEvent);
+            return;
+        }
         switch (fault.type()) {
             case KILL_BROKER -> killNodes(List.of(broker), millis);
             case PAUSE_BROKER -> pauseNode(broker, millis);
@@ -57,7 +66,10 @@ final class FaultInjector {
             case CUT_BROKER_FROM_STORE_ONE_WAY -> cutNode(broker, stores, oneWay, millis);
             case CUT_BROKER_FROM_PEERS_ONE_WAY -> cutNode(broker, brokers, oneWay, millis);
             case CUT_BROKER_FROM_CLIENTS_ONE_WAY -> cutNode(broker, List.of(ChaosCluster.CLIENTS), oneWay, millis);
-            case RESTART_BROKERS_GRACEFULLY -> restartBrokers();
+            case RESTART_BROKERS_GRACEFULLY -> {
+                if (database == null) restartBrokers();
+                else restartWithNextTimeoutRate(brokers);
+            }
             case KILL_BROKER_WITH_UNCOMMITTED_STATE -> killBrokerOnSlowStore(broker, millis);
             case KILL_WORKERS -> run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ false, random);
             case RESTART_WORKERS_GRACEFULLY ->
@@ -71,7 +83,8 @@ final class FaultInjector {
             case ERASE_DISK -> eraseDisk(store);
             case RESTORE_OLD_DISK -> restoreOldDisk(store, millis);
             case LOSE_QUORUM -> killNodes(excludeNode(stores, store), millis);
-            case RESTART_STORES_GRACEFULLY -> restartStores();
+            case RESTART_STORES_GRACEFULLY -> restartWithNextTimeoutRate(stores);
+            case FAIL_OVER_DATABASE -> throw new IllegalArgumentException("the cluster has no database");
             case KILL_ALL_NODES -> killNodes(allNodes, millis);
         }
     }
@@ -87,6 +100,17 @@ final class FaultInjector {
         }
         Thread.sleep(millis);
         restartNodes(names);
+    }
+
+    private void killBrokersAndDatabase(ChaosDatabase database, long millis) throws IOException, InterruptedException {
+        run.recordEvent("kill the database and all brokers for " + millis + " ms");
+        database.killServers();
+        for (String name : brokers) {
+            cluster.killNode(name);
+        }
+        Thread.sleep(millis);
+        database.restartServers();
+        restartNodes(brokers);
     }
 
     private void restartNodes(List<String> names) throws IOException, InterruptedException {
@@ -197,9 +221,9 @@ final class FaultInjector {
         }
     }
 
-    private void restartStores() throws IOException, InterruptedException {
+    private void restartWithNextTimeoutRate(List<String> names) throws IOException, InterruptedException {
         double rate = STORE_TIMEOUT_RATES.get(++storeRestartCount % STORE_TIMEOUT_RATES.size());
-        for (String name : stores) {
+        for (String name : names) {
             run.recordEvent("restart " + name + " gracefully, with store timeout rate " + rate);
             cluster.stopNode(name);
             cluster.reconfigureNode(name, node -> node.withOption("--store-timeout-rate", Double.toString(rate)));

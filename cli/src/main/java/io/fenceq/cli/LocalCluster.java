@@ -87,7 +87,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             for (ClusterNode node : nodes) cluster.launchNode(node);
             cluster.writeClusterFile();
-            cluster.initializeStoreOnce();
+            if (options.databaseUrl() == null) cluster.initializeStoreOnce();
             cluster.waitUntilSettled(START_TIMEOUT, /* isExitFatal= */ true);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -215,6 +215,14 @@ public final class LocalCluster implements AutoCloseable {
                     + " --data-dir " + directory);
         }
         int storeCount = existing.findNodes(ClusterNode.STORE_ROLE).size();
+        checkArgument(
+                !existing.isInitialized() || options.databaseUrl() == null,
+                "the cluster in %s has store nodes; use another --data-dir with --store",
+                directory);
+        checkArgument(
+                storeCount > 0 || options.databaseUrl() != null,
+                "the cluster in %s uses a database; give its URL with --store",
+                directory);
         checkArgument(
                 !existing.isInitialized() || storeCount == options.storeCount(),
                 "the cluster in %s has %s store nodes, but --stores is %s",

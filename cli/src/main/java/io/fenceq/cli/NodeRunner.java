@@ -53,7 +53,8 @@ final class NodeRunner {
         try {
             Logger log = LoggerFactory.getLogger(NodeRunner.class);
             log.error("The node stops after a fatal error", cause);
-            System.err.println(FenceqCommand.ERROR_PREFIX + cause);
+            System.err.println(
+                    FenceqCommand.ERROR_PREFIX + (cause instanceof IOException ? cause.getMessage() : cause));
         } finally {
             Runtime.getRuntime().halt(1);
         }

@@ -2,7 +2,7 @@ package io.fenceq.cli;
 
 import picocli.CommandLine.Option;
 
-/** The options that inject write timeouts into store nodes. A picocli mixin. */
+/** The options that inject write timeouts into store nodes, or into brokers on a database. A picocli mixin. */
 final class StoreTimeoutOptions {
     // Off by default, because it delays writes on purpose. Turn it on to test a cluster or an application against
     // uncertain writes; see journal/lease-protocol.md.

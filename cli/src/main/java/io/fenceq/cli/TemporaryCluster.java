@@ -34,9 +34,25 @@ final class TemporaryCluster implements AutoCloseable {
     static TemporaryCluster start(
             double storeTimeoutRate, long storeTimeoutMillis, UnaryOperator<ClusterNode> configureNode)
             throws IOException, InterruptedException {
+        return start(storeTimeoutRate, storeTimeoutMillis, null, configureNode);
+    }
+
+    /** With a {@code databaseUrl}, starts no store nodes. */
+    static TemporaryCluster start(
+            double storeTimeoutRate,
+            long storeTimeoutMillis,
+            @Nullable String databaseUrl,
+            UnaryOperator<ClusterNode> configureNode)
+            throws IOException, InterruptedException {
         var temporary = new TemporaryCluster(Files.createTempDirectory("fenceq-"));
         var options = new ClusterOptions(
-                temporary.directory, NODE_COUNT_PER_ROLE, NODE_COUNT_PER_ROLE, 0, storeTimeoutRate, storeTimeoutMillis);
+                temporary.directory,
+                NODE_COUNT_PER_ROLE,
+                NODE_COUNT_PER_ROLE,
+                0,
+                storeTimeoutRate,
+                storeTimeoutMillis,
+                databaseUrl);
         // If the start fails, the directory stays, because the error message refers to its logs.
         LocalCluster cluster = LocalCluster.start(options, configureNode);
         synchronized (temporary) {

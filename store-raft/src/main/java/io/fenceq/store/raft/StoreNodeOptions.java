@@ -1,7 +1,7 @@
 package io.fenceq.store.raft;
 
+import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.raft.rpc.ReplicaSet;
-import io.fenceq.store.raft.server.WriteTimeouts;
 import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.Addresses;
 import java.nio.file.Path;

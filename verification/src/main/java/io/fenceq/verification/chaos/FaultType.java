@@ -28,6 +28,8 @@ public enum FaultType {
     LOSE_QUORUM(Layer.STORE),
     /** Also moves to the next rate of store timeouts. */
     RESTART_STORES_GRACEFULLY(Layer.STORE),
+    /** Only on PostgreSQL: the synchronous standby replaces the primary. */
+    FAIL_OVER_DATABASE(Layer.STORE),
     KILL_ALL_NODES(Layer.STORE);
 
     /** A group of faults that affect the same nodes. */

@@ -15,7 +15,7 @@ import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.server.WriteTimeouts;
+import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.InMemoryState;
 import io.fenceq.transport.Connection;

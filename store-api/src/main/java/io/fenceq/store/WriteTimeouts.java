@@ -1,4 +1,4 @@
-package io.fenceq.store.raft.server;
+package io.fenceq.store;
 
 /**
  * Fault injection: a fraction of the write requests ends with an unknown outcome after {@code timeoutMillis}. One third

@@ -1,0 +1,39 @@
+package io.fenceq.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.postgres.DatabaseUrl;
+import io.fenceq.store.postgres.PostgresStore;
+import io.fenceq.store.raft.StoreNodeOptions;
+import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.transport.Addresses;
+import io.fenceq.transport.TransportSecurity;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The value of --store: either the addresses of store nodes or a database. */
+record StoreLocation(List<String> nodeAddresses, @Nullable DatabaseUrl database, WriteTimeouts timeouts) {
+    static final String PARAMETER_LABEL = "NODES|URL";
+    static final String DESCRIPTION = "The store nodes, as HOST:PORT,..., or a PostgreSQL database, as"
+            + " jdbc:postgresql://HOST/DATABASE?user=USER.";
+
+    /** This is not a picocli converter, whose error would quote a URL with its password. */
+    static StoreLocation parse(String value, WriteTimeouts timeouts) {
+        if (DatabaseUrl.isUrl(value)) return new StoreLocation(List.of(), DatabaseUrl.parse(value), timeouts);
+        checkArgument(timeouts.rate() == 0, "give --store-timeout-rate to the store nodes, not to the broker");
+        List<String> addresses = Splitter.on(',').splitToList(value);
+        addresses.forEach(Addresses::parseAddress);
+        return new StoreLocation(addresses, null, timeouts);
+    }
+
+    CompletableFuture<Store> connect(EventLoop eventLoop, TransportSecurity security, String clientName) {
+        return database != null
+                ? PostgresStore.connect(eventLoop, database, StoreNodeOptions.DEFAULT_SHARD_COUNT, timeouts)
+                : RaftStoreClient.connect(eventLoop, security, nodeAddresses, clientName);
+    }
+}

@@ -1,0 +1,194 @@
+package io.fenceq.store.postgres;
+
+import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
+import io.fenceq.store.MutationReader;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.TimeoutInjector;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.WriteTimeouts;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store on a PostgreSQL database. A commit appends to a log table, and checkpoints apply the log's net effect to the
+ * row tables (journal/postgres-store.md). JDBC blocks, so each connection has its own thread.
+ */
+public final class PostgresStore implements Store {
+    private static final int READER_COUNT = 2;
+    private static final int CHECKPOINTER_COUNT = 2;
+    private static final int MAX_WRITES_PER_TRANSACTION = 8;
+    /** SQLSTATE classes: connection exception, insufficient resources, operator intervention. */
+    private static final List<String> TRANSIENT_STATE_CLASSES = List.of("08", "53", "57");
+    /** The server rejected the connection, for example because it asked for a password and none was given. */
+    private static final String CONNECTION_REJECTED_STATE = "08004";
+
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresStore.class);
+
+    private final StoreLayout layout;
+    private final RequestQueue<WriteOperation, WriteResult> writes;
+    private final RequestQueue<ReadOperation, ReadResult> reads;
+    private final MembershipPoller membership;
+    private final TimeoutInjector timeoutInjector;
+    private final List<SessionThread> threads = new ArrayList<>();
+
+    /**
+     * Connects in the background, and creates or migrates the schema. It retries while the server is unreachable, until
+     * the result is cancelled. The result fails with an {@link IOException} if the server or fenceq refuses the other.
+     *
+     * @param shardCount applies only if the database holds no cluster yet
+     */
+    public static CompletableFuture<Store> connect(
+            ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount, WriteTimeouts timeouts) {
+        CompletableFuture<Store> result = new CompletableFuture<>();
+        Thread connector = new Thread(
+                () -> {
+                    try {
+                        Store store = new PostgresStore(storeThread, url, waitForDatabase(url, shardCount), timeouts);
+                        if (!result.complete(store)) store.close();
+                    } catch (IOException | InterruptedException | RuntimeException e) {
+                        result.completeExceptionally(e);
+                    }
+                },
+                "fenceq-postgres-connector");
+        connector.setDaemon(true);
+        connector.start();
+        var unused = result.whenComplete((store, failure) -> connector.interrupt());
+        return result;
+    }
+
+    private static StoreLayout waitForDatabase(DatabaseUrl url, int shardCount)
+            throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try (Connection connection = url.openConnection()) {
+                Schema.migrate(connection, shardCount);
+                Schema.warnOfAsynchronousStandbys(connection);
+                return Schema.checkDatabase(connection);
+            } catch (SQLException e) {
+                String state = String.valueOf(e.getSQLState());
+                if (state.equals(CONNECTION_REJECTED_STATE)
+                        || TRANSIENT_STATE_CLASSES.stream().noneMatch(state::startsWith)) {
+                    throw describeFailure(url, e);
+                }
+                if (attempt == 1) LOG.warn("Waiting for {}: {}", url, e.getMessage());
+            }
+            Thread.sleep(SessionThread.RECONNECT_INTERVAL_MILLIS);
+        }
+    }
+
+    static IOException describeFailure(DatabaseUrl url, SQLException failure) {
+        return new IOException("cannot use " + url + ": " + failure.getMessage(), failure);
+    }
+
+    private PostgresStore(
+            ScheduledExecutorService storeThread, DatabaseUrl url, StoreLayout layout, WriteTimeouts timeouts) {
+        this.layout = layout;
+        writes = new RequestQueue<>(storeThread, WriteResult.UNKNOWN);
+        reads = new RequestQueue<>(storeThread, ReadResult.UNAVAILABLE);
+        membership = new MembershipPoller(storeThread);
+        timeoutInjector = new TimeoutInjector(timeouts, storeThread);
+        if (timeouts.rate() > 0) LOG.warn("Fault injection is on: {}", timeouts);
+        CommitTails tails = new CommitTails(layout.getShardCount());
+        CommitWriter writer = new CommitWriter(tails);
+        threads.add(new SessionThread("membership", url, layout, membership::pollRepeatedly));
+        // One writer, so that requests are applied and answered in order.
+        threads.add(new SessionThread(
+                "writer",
+                url,
+                layout,
+                session -> writes.serveRequests(
+                        MAX_WRITES_PER_TRANSACTION, operations -> writer.writeOperations(session, operations))));
+        for (int i = 0; i < READER_COUNT; i++) {
+            threads.add(new SessionThread(
+                    "reader-" + i,
+                    url,
+                    layout,
+                    session -> reads.serveRequests(1, new RowReader(session, tails)::readOperations)));
+        }
+        for (int i = 0; i < CHECKPOINTER_COUNT; i++) {
+            int threadIndex = i;
+            threads.add(new SessionThread(
+                    "checkpointer-" + i,
+                    url,
+                    layout,
+                    session -> new Checkpointer(session, tails).runPeriodically(threadIndex, CHECKPOINTER_COUNT)));
+        }
+    }
+
+    @Override
+    public StoreLayout getLayout() {
+        return layout;
+    }
+
+    /** Throws {@link IllegalArgumentException} for malformed mutations, which no checkpoint could apply */
+    @Override
+    public void write(int group, List<WriteOperation> operations, Consumer<List<WriteResult>> callback) {
+        int byteCount = 0;
+        for (WriteOperation operation : operations) {
+            Objects.checkIndex(operation.shard(), layout.getShardCount());
+            if (operation instanceof WriteOperation.Commit commit) byteCount += validateMutations(commit);
+        }
+        if (timeoutInjector.drawTimeout()) {
+            timeoutInjector.injectTimeout(
+                    byteCount,
+                    () -> writes.submitRequest(operations, results -> {}),
+                    () -> callback.accept(Collections.nCopies(operations.size(), WriteResult.UNKNOWN)));
+        } else {
+            writes.submitRequest(operations, callback);
+        }
+    }
+
+    /** Returns their size. */
+    private static int validateMutations(WriteOperation.Commit commit) {
+        byte[] encoded = commit.mutations().getEncoded();
+        MutationReader reader = new MutationReader(encoded, 0, encoded.length);
+        while (reader.readNext()) {
+            // Reading validates.
+        }
+        return encoded.length;
+    }
+
+    @Override
+    public void read(int group, List<ReadOperation> operations, Consumer<List<ReadResult>> callback) {
+        for (ReadOperation operation : operations) Objects.checkIndex(operation.shard(), layout.getShardCount());
+        reads.submitRequest(operations, callback);
+    }
+
+    /** PostgreSQL does not report its free disk space. */
+    @Override
+    public boolean isSpaceLow(int group) {
+        return false;
+    }
+
+    @Override
+    public void sendHeartbeat(Member member, Consumer<MembershipView> callback) {
+        membership.submitHeartbeat(member, callback);
+    }
+
+    @Override
+    public void setViewListener(Consumer<MembershipView> listener) {
+        membership.setListener(listener);
+    }
+
+    @Override
+    public void close() {
+        writes.close();
+        reads.close();
+        membership.close();
+        threads.forEach(SessionThread::close);
+    }
+}

@@ -1,0 +1,126 @@
+package io.fenceq.store.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import io.fenceq.store.StoreLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collections;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, migrates and checks the schema {@code fenceq}. */
+final class Schema {
+    /** The number of the last migration-N.sql. */
+    static final int VERSION = 1;
+
+    /** The SQLSTATE of a database that fenceq refuses to use. fenceq.check_durability raises it too. */
+    private static final String REFUSED_STATE = "FQ001";
+
+    private static final long MIGRATION_LOCK_KEY = 0x66656e636571L;
+    private static final Logger LOG = LoggerFactory.getLogger(Schema.class);
+
+    private Schema() {}
+
+    /** Applies the missing migrations in one transaction. {@code shardCount} applies only to a new cluster. */
+    static void migrate(Connection connection, int shardCount) throws SQLException {
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET LOCAL synchronous_commit = on");
+            statement.execute("SELECT pg_advisory_xact_lock(" + MIGRATION_LOCK_KEY + ")");
+            // IF NOT EXISTS would need the CREATE privilege even if nothing is missing.
+            if (queryLong(statement, "SELECT count(to_regnamespace('fenceq'))") == 0) {
+                statement.execute("CREATE SCHEMA fenceq");
+            }
+            if (queryLong(statement, "SELECT count(to_regclass('fenceq.migrations'))") == 0) {
+                statement.execute("CREATE TABLE fenceq.migrations"
+                        + " (version int PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now())");
+            }
+            long storedVersion = readVersion(statement);
+            for (long version = storedVersion + 1; version <= VERSION; version++) {
+                LOG.info("Migrating the schema to version {}", version);
+                statement.execute(readMigration(version));
+                statement.execute("INSERT INTO fenceq.migrations VALUES (" + version + ")");
+            }
+            if (storedVersion == 0) createCluster(statement, shardCount);
+        }
+        connection.commit();
+        connection.setAutoCommit(true);
+    }
+
+    /** Returns the cluster's layout, or throws if this version of fenceq cannot use the database safely. */
+    static StoreLayout checkDatabase(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            long version = readVersion(statement);
+            if (version != VERSION) {
+                throw createRefusal("the schema has version " + version + ", but this version of fenceq supports only "
+                        + VERSION + "; upgrade fenceq");
+            }
+            // The server's default is overridden rather than refused, because it is a setting of each session.
+            statement.execute("SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit')"
+                    + " WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)");
+            statement.execute("SELECT fenceq.check_durability()");
+            try (ResultSet unlogged = statement.executeQuery("SELECT relname FROM pg_class WHERE relkind = 'r'"
+                    + " AND relnamespace = 'fenceq'::regnamespace AND relpersistence <> 'p'")) {
+                if (unlogged.next()) {
+                    throw createRefusal("the table fenceq." + unlogged.getString(1)
+                            + " is unlogged, which can lose a confirmed commit; use ALTER TABLE ... SET LOGGED");
+                }
+            }
+            int shardCount = (int) queryLong(statement, "SELECT shard_count FROM fenceq.cluster");
+            long clusterId = queryLong(statement, "SELECT cluster_id FROM fenceq.cluster");
+            return new StoreLayout(clusterId, 1, Collections.nCopies(shardCount, 0));
+        }
+    }
+
+    /** An asynchronous standby is not refused, because it loses nothing unless it is promoted. */
+    static void warnOfAsynchronousStandbys(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            long standbyCount = queryLong(
+                    statement,
+                    "SELECT count(*) FROM pg_stat_replication WHERE current_setting('synchronous_standby_names') = ''");
+            if (standbyCount > 0) {
+                LOG.warn(
+                        "The server has {} replication connections, but synchronous_standby_names is empty."
+                                + " A failover to an asynchronous standby can lose confirmed commits",
+                        standbyCount);
+            }
+        }
+    }
+
+    static SQLException createRefusal(String reason) {
+        return new SQLException(reason, REFUSED_STATE);
+    }
+
+    private static void createCluster(Statement statement, int shardCount) throws SQLException {
+        long clusterId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        statement.execute("INSERT INTO fenceq.cluster VALUES (" + clusterId + ", " + shardCount + ")");
+        statement.execute("INSERT INTO fenceq.leases SELECT generate_series(0, shard_count - 1) FROM fenceq.cluster");
+        statement.execute("INSERT INTO fenceq.checkpoints SELECT shard FROM fenceq.leases");
+    }
+
+    private static long readVersion(Statement statement) throws SQLException {
+        return queryLong(statement, "SELECT coalesce(max(version), 0) FROM fenceq.migrations");
+    }
+
+    private static long queryLong(Statement statement, String sql) throws SQLException {
+        try (ResultSet result = statement.executeQuery(sql)) {
+            result.next();
+            return result.getLong(1);
+        }
+    }
+
+    private static String readMigration(long version) {
+        try {
+            return Resources.toString(Resources.getResource(Schema.class, "migration-" + version + ".sql"), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.fenceq.store.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.base.Throwables;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DatabaseUrlTest {
+    @Test
+    void printsLocationWithoutParameters() {
+        DatabaseUrl url = DatabaseUrl.parse("jdbc:postgresql://127.0.0.1:1,[::1]:2/tasks?user=a&password=secret");
+
+        assertEquals("jdbc:postgresql://127.0.0.1:1,[::1]:2/tasks", url.toString());
+        assertTrue(url.hasPassword());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "postgres://user:secret@localhost/tasks",
+                "jdbc:postgresql://user:secret@localhost/tasks",
+                "jdbc:postgresql://localhost?password=secret",
+                "jdbc:postgresql://localhost/tasks&password=secret",
+                "jdbc:postgresql://localhost/tasks;password=secret",
+                "jdbc:postgresql://localhost:99999/tasks?password=secret",
+                "jdbc:postgresql://localhost/tasks?password=%secret",
+                "jdbc:mysql://localhost/tasks?password=secret"
+            })
+    void refusesMalformedUrlWithoutQuotingIt(String url) {
+        assertTrue(DatabaseUrl.isUrl(url));
+        var failure = assertThrows(IllegalArgumentException.class, () -> DatabaseUrl.parse(url));
+
+        assertFalse(Throwables.getStackTraceAsString(failure).contains("secret"));
+    }
+}

@@ -1,0 +1,40 @@
+package io.fenceq.store.postgres;
+
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.testing.StoreConformanceSuite;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+
+@RequiresPostgres
+class PostgresStoreConformanceTest extends StoreConformanceSuite {
+    private final ScheduledExecutorService storeThread = Executors.newSingleThreadScheduledExecutor();
+    private LocalPostgres server;
+
+    @BeforeAll
+    void startServer() throws Exception {
+        server = new LocalPostgres();
+        server.startAsPrimary();
+    }
+
+    @AfterAll
+    void stopServer() {
+        storeThread.shutdownNow();
+        server.close();
+    }
+
+    @Override
+    protected Store connect() throws Exception {
+        DatabaseUrl url = DatabaseUrl.parse(server.getUrl("postgres"));
+        return PostgresStore.connect(storeThread, url, MIN_SHARD_COUNT, WriteTimeouts.NONE)
+                .get();
+    }
+
+    @Override
+    protected Executor getStoreThread() {
+        return storeThread;
+    }
+}

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 
 /** Runs many asynchronous operations with limited concurrency. */
-final class Futures {
+public final class Futures {
     private Futures() {}
 
     /**
@@ -17,7 +17,7 @@ final class Futures {
      *
      * @throws IOException if one fails, or if none ends within {@code progressTimeout}
      */
-    static void runAll(
+    public static void runAll(
             int count,
             int maxConcurrency,
             Duration progressTimeout,

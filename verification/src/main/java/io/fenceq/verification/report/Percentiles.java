@@ -17,7 +17,7 @@ public record Percentiles(double p50, double p99, double p999, double max) {
         return micros >= Latency.INFINITE_MICROS ? Double.POSITIVE_INFINITY : micros / 1e3;
     }
 
-    String formatValues() {
+    public String formatValues() {
         return String.format(Locale.ROOT, "p50 %.2f  p99 %.2f  p99.9 %.2f  max %.2f ms", p50, p99, p999, max);
     }
 }

@@ -1,0 +1,49 @@
+package io.fenceq.cli;
+
+import io.fenceq.verification.stress.OverloadRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "overload",
+        description = "Offer a local cluster a multiple of its capacity, and measure what that costs other queues.",
+        sortOptions = false,
+        showDefaultValues = true)
+final class OverloadCommand implements Callable<Integer> {
+    @Spec
+    @SuppressWarnings("NullAway.Init") // picocli injects it.
+    CommandSpec command;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The directory of the cluster.")
+    @SuppressWarnings("NullAway.Init")
+    Path dataDirectory;
+
+    @Option(names = "--queues", paramLabel = "N", description = "The queues that share the load.")
+    int queueCount = 12;
+
+    @Option(names = "--slots", paramLabel = "N", description = "The slots of their workers together.")
+    int slotCount = 6_000;
+
+    @Option(names = "--load-factor", paramLabel = "X", description = "The overload, as a multiple of the capacity.")
+    double loadFactor = 3;
+
+    @Option(names = "--warmup-seconds", paramLabel = "N", description = "The load before the first measurement.")
+    int warmUpSeconds = 30;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "The length of each measurement.")
+    int seconds = 15;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        OverloadRun.run(
+                new OverloadRun.Options(queueCount, slotCount, loadFactor, warmUpSeconds, seconds),
+                new RunningCluster(dataDirectory).getHttpAddresses(),
+                command.commandLine().getOut()::println);
+        return 0;
+    }
+}

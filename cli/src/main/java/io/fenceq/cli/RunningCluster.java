@@ -1,0 +1,107 @@
+package io.fenceq.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.verification.stress.StressedCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A local cluster that another process has started. */
+final class RunningCluster implements StressedCluster {
+    private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(2);
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    private final Path dataDirectory;
+    private final ClusterFile cluster;
+
+    RunningCluster(Path dataDirectory) throws IOException {
+        this.dataDirectory = dataDirectory;
+        cluster = ClusterFile.readFrom(dataDirectory)
+                .orElseThrow(
+                        () -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
+    }
+
+    @Override
+    public List<String> getHttpAddresses() {
+        return cluster.findNodes(ClusterNode.BROKER_ROLE).stream()
+                .map(broker -> requireNonNull(broker.httpAddress()))
+                .toList();
+    }
+
+    @Override
+    public String describeResources() throws IOException {
+        List<String> descriptions = new ArrayList<>();
+        for (ClusterNode node : cluster.nodes()) {
+            String description = node.name() + " " + readMemoryMebibytes(findProcess(node.name())) + " MiB";
+            String directory = node.dataDirectory();
+            if (directory != null) {
+                description += " (state " + measureMebibytes(Path.of(directory, "state")) + ", log "
+                        + measureMebibytes(Path.of(directory, "raft")) + " MiB on disk)";
+            }
+            descriptions.add(description);
+        }
+        return String.join(", ", descriptions);
+    }
+
+    @Override
+    public void killBroker(String name) throws IOException {
+        findProcess(name).destroyForcibly();
+    }
+
+    @Override
+    public void restartBroker(String name) throws IOException, InterruptedException {
+        List<ClusterNode> brokers = cluster.findNodes(ClusterNode.BROKER_ROLE);
+        ClusterNode broker = brokers.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        long deadlineNanos = System.nanoTime() + RESTART_TIMEOUT.toNanos();
+        while (PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, name))
+                .isPresent()) {
+            pauseBeforeRetry(deadlineNanos, name + " has not exited");
+        }
+        new ProcessBuilder(broker.command())
+                .directory(dataDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(broker.logFile())))
+                .start();
+        for (String obstacle; (obstacle = SettlementCheck.findBrokerObstacle(brokers)) != null; ) {
+            pauseBeforeRetry(deadlineNanos, obstacle);
+        }
+    }
+
+    private static void pauseBeforeRetry(long deadlineNanos, String obstacle) throws IOException, InterruptedException {
+        if (System.nanoTime() - deadlineNanos > 0) {
+            throw new IOException(
+                    "the restart did not finish within " + RESTART_TIMEOUT.toSeconds() + " s: " + obstacle);
+        }
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+
+    private ProcessHandle findProcess(String name) throws IOException {
+        return PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, name))
+                .orElseThrow(() -> new IOException(name + " is not running; the logs are in " + dataDirectory));
+    }
+
+    /** Returns the proportional set size, because the resident set counts ZGC's heap up to three times. */
+    private static long readMemoryMebibytes(ProcessHandle process) throws IOException {
+        return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "smaps_rollup")).stream()
+                .filter(line -> line.startsWith("Pss:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+                .sum();
+    }
+
+    /** A file that is deleted meanwhile counts as empty. */
+    private static long measureMebibytes(Path directory) {
+        long byteCount = 0;
+        for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile())) {
+            byteCount += file.length();
+        }
+        return byteCount >> 20;
+    }
+}

@@ -75,6 +75,31 @@ public final class FenceqClient implements AutoCloseable {
         return result;
     }
 
+    /** Returns once every task has its result, and throws the first failure. See {@link #enqueueTasksAsync}. */
+    @CanIgnoreReturnValue
+    public List<EnqueueTaskResponse> enqueueTasks(String queue, List<TaskRequest> tasks) {
+        return BlockingCalls.await(() -> {
+            List<CompletableFuture<EnqueueTaskResponse>> results = enqueueTasksAsync(queue, tasks);
+            return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+                    .handle((ignored, failure) ->
+                            results.stream().map(CompletableFuture::join).toList());
+        });
+    }
+
+    /**
+     * Enqueues {@code tasks} like successive calls of {@link #enqueueTaskAsync}, except that those with one ordering key,
+     * at most 1,000 and 4 MiB, are committed atomically: if one is refused, all are. Returns one future per task.
+     */
+    public List<CompletableFuture<EnqueueTaskResponse>> enqueueTasksAsync(String queue, List<TaskRequest> tasks) {
+        List<EnqueueTaskRequest> requests =
+                tasks.stream().map(task -> task.toProto(queue)).toList();
+        List<CompletableFuture<EnqueueTaskResponse>> results = requests.stream()
+                .map(request -> new CompletableFuture<EnqueueTaskResponse>())
+                .toList();
+        inbox.add(() -> producer.enqueueTasks(requests, results));
+        return results;
+    }
+
     /**
      * Accepts enqueues for {@code orderingKey} again after one to {@code queue} has failed. If its outcome was unknown,
      * the failed task can still be committed, after later ones.
@@ -136,6 +161,11 @@ public final class FenceqClient implements AutoCloseable {
                 GetTaskRequest.newBuilder().setQueue(queue).setTaskKey(taskKey);
         if (orderingKey != null) request.setOrderingKey(orderingKey);
         return call(Request.newBuilder().setGetTask(request)).getGetTask();
+    }
+
+    /** Returns the operations that change queues, and that inspect and repair tasks. */
+    public FenceqAdmin getAdmin() {
+        return new FenceqAdmin(this::call);
     }
 
     /**

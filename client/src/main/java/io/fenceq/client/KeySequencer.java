@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class KeySequencer {
         }
         if (refusal != null) {
             fail(enqueue, refusal);
-        } else if (entries.size() == 1 && !areAllKeysSuspended) {
+        } else if (entries.size() == 1 && !areAllKeysSuspended && enqueue.atomicBatch == null) {
             send(key, List.of(enqueue));
             return;
         }
@@ -126,6 +127,11 @@ final class KeySequencer {
         boolean isBlocked;
 
         void addToBatch(PendingEnqueue entry) {
+            if (entry.atomicBatch != null || (!batch.isEmpty() && batch.get(0).atomicBatch != null)) {
+                isBlocked = !batch.isEmpty() && !Objects.equals(batch.get(0).atomicBatch, entry.atomicBatch);
+                if (!isBlocked) batch.add(entry);
+                return;
+            }
             batchBytes += entry.task.getSerializedSize();
             if (!batch.isEmpty()
                     && (entry.mustBeSentAlone || batch.size() == MAX_BATCH_TASKS || batchBytes > MAX_BATCH_BYTES)) {
@@ -172,7 +178,17 @@ final class KeySequencer {
         entries.removeIf(entry -> entry.state == PendingEnqueue.State.FINISHED);
         if (entries.isEmpty()) entriesByKey.remove(key);
         for (Lane lane : lanes.values()) {
-            if (!lane.batch.isEmpty()) send(key, lane.batch);
+            if (lane.batch.isEmpty()) continue;
+            List<PendingEnqueue> atomicBatch = lane.batch.get(0).atomicBatch;
+            if (atomicBatch == null || atomicBatch.equals(lane.batch)) {
+                send(key, lane.batch);
+            } else {
+                // The batch repeats failed calls in another order, or a part of it has reached its deadline.
+                Problem problem =
+                        Problems.create(ErrorCode.UNAVAILABLE, "an earlier task of its ordering key is unresolved");
+                for (PendingEnqueue entry : lane.batch) fail(entry, problem);
+                scheduleScan(key);
+            }
         }
     }
 
@@ -237,7 +253,7 @@ final class KeySequencer {
                         batch.size() == 1
                                 ? response.getEnqueueTask()
                                 : response.getEnqueueTasks().getResults(index).getTask());
-            } else if (batch.size() == 1 || (index == 0 && problem.getRetryable())) {
+            } else if (batch.size() == 1 || entry.atomicBatch != null || (index == 0 && problem.getRetryable())) {
                 if (problem.getCode() == ErrorCode.QUEUE_NOT_FOUND) groups.forgetQueue(entry.getQueue());
                 fail(entry, problem);
             } else {

@@ -2,7 +2,9 @@ package io.fenceq.client;
 
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An enqueue that has no result yet, or the marker that a failed one leaves to suspend its ordering key. */
 final class PendingEnqueue {
@@ -30,6 +32,10 @@ final class PendingEnqueue {
 
     /** A batch with this task was refused, and each of its tasks needs its own result. */
     boolean mustBeSentAlone;
+
+    /** The tasks, this one included, that are sent together or not at all. They share this list. */
+    @Nullable
+    List<PendingEnqueue> atomicBatch;
 
     PendingEnqueue(EnqueueTaskRequest task, long deadlineMillis, CompletableFuture<EnqueueTaskResponse> result) {
         this.task = task;

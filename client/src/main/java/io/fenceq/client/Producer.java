@@ -7,6 +7,10 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,28 @@ public final class Producer {
                     results.succeed(enqueue, response.getEnqueueTask());
                 }
             });
+        }
+    }
+
+    /** See {@link FenceqClient#enqueueTasksAsync}. {@code taskResults} has one future per task. */
+    public void enqueueTasks(List<EnqueueTaskRequest> tasks, List<CompletableFuture<EnqueueTaskResponse>> taskResults) {
+        Map<String, List<PendingEnqueue>> batchesByKey = new LinkedHashMap<>();
+        long deadlineMillis = computeDeadlineMillis();
+        for (int index = 0; index < tasks.size(); index++) {
+            EnqueueTaskRequest task = tasks.get(index);
+            if (task.hasOrderingKey()) {
+                var enqueue = new PendingEnqueue(task, deadlineMillis, taskResults.get(index));
+                enqueue.atomicBatch = batchesByKey.computeIfAbsent(task.getOrderingKey(), key -> new ArrayList<>());
+                enqueue.atomicBatch.add(enqueue);
+            } else {
+                enqueueTask(task, taskResults.get(index));
+            }
+        }
+        for (List<PendingEnqueue> batch : batchesByKey.values()) {
+            // The buffer only fills up meanwhile, so the last task's refusal stands for all.
+            Problem refusal = null;
+            for (PendingEnqueue enqueue : batch) refusal = reserveBuffer(enqueue.task.getSerializedSize());
+            for (PendingEnqueue enqueue : batch) sequencer.add(enqueue, refusal);
         }
     }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import java.time.Duration;
+import java.time.Instant;
 
 /** A task to enqueue. Immutable. */
 public final class TaskRequest {
@@ -42,6 +43,13 @@ public final class TaskRequest {
     /** The task is not handed out before {@code delay} has passed, and holds its ordering key meanwhile. */
     public TaskRequest withDelay(Duration delay) {
         return new TaskRequest(task.toBuilder().setDelayMillis(delay.toMillis()));
+    }
+
+    /** Instead of a delay: the task is not handed out before {@code runAt}, on the clock of its owner. */
+    public TaskRequest withRunAt(Instant runAt) {
+        // Rounded up, because a task never runs early.
+        return new TaskRequest(
+                task.toBuilder().setRunAt(runAt.plusNanos(999_999).toEpochMilli()));
     }
 
     EnqueueTaskRequest toProto(String queue) {

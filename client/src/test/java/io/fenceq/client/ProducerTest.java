@@ -352,6 +352,60 @@ class ProducerTest {
         assertTrue(getStream().isClosed);
     }
 
+    @Test
+    void sendsAtomicBatchAloneAndInCallOrder() {
+        enqueue("q", "before", "k");
+        enqueueBatch("k", "debit", "credit");
+        enqueue("q", "after", "k");
+
+        getStream().accept(takeEnqueue("before"));
+        getStream().accept(takeEnqueue("debit", "credit"));
+        takeEnqueue("after");
+    }
+
+    @Test
+    void failsRefusedAtomicBatchAsWholeAndSuspendsItsKeyUntilItIsRepeated() {
+        var results = enqueueBatch("k", "debit", "credit");
+        getStream().refuse(takeEnqueue("debit", "credit"), ErrorCode.TASK_KEY_CONFLICT);
+
+        for (var result : results)
+            assertEquals(ErrorCode.TASK_KEY_CONFLICT, getFailure(result).getCode());
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "fee", "k")));
+        enqueueBatch("k", "debit", "credit");
+        takeEnqueue("debit", "credit");
+    }
+
+    @Test
+    void sendsNoPartOfAtomicBatchThatStraddlesFailedTask() {
+        enqueueBatch("k", "debit", "credit");
+        getStream().refuse(takeEnqueue("debit", "credit"), ErrorCode.TASK_KEY_CONFLICT);
+
+        for (var result : enqueueBatch("k", "debit", "fee"))
+            assertFalse(getFailure(result).isOutcomeUnknown());
+        assertEquals(List.of(), getStream().takeRequests());
+    }
+
+    @Test
+    void refusesAtomicBatchAsWholeIfBufferIsFull() {
+        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(2));
+
+        for (var result : enqueueBatch("k", "debit", "credit", "fee")) {
+            assertEquals(ErrorCode.OVERLOADED, getFailure(result).getCode());
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private List<CompletableFuture<EnqueueTaskResponse>> enqueueBatch(String orderingKey, String... taskKeys) {
+        List<EnqueueTaskRequest> tasks = new ArrayList<>();
+        List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
+        for (String taskKey : taskKeys) {
+            tasks.add(TaskRequest.of(taskKey, "").withOrderingKey(orderingKey).toProto("q"));
+            results.add(new CompletableFuture<>());
+        }
+        producer.enqueueTasks(tasks, results);
+        return results;
+    }
+
     private ScriptedStream getStream() {
         return environment.getStream();
     }

@@ -66,7 +66,7 @@ final class LatencyProbe {
                 + Percentiles.of(enqueueMicros.getIntervalHistogram()).formatValues();
         if (hasWorkers) {
             Waits.waitUntil(scheduledNanosByTaskKey::isEmpty, DELIVERY_TIMEOUT);
-            dispatchMicros.recordValueWithCount(Latency.INFINITE_MICROS, scheduledNanosByTaskKey.size());
+            scheduledNanosByTaskKey.forEach((taskKey, nanos) -> dispatchMicros.recordValue(Latency.INFINITE_MICROS));
             text += "; dispatch "
                     + Percentiles.of(dispatchMicros.getIntervalHistogram()).formatValues();
         }

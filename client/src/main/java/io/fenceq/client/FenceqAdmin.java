@@ -1,0 +1,167 @@
+package io.fenceq.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.protocol.v1.DeleteQueueRequest;
+import io.fenceq.protocol.v1.GetOrderingKeyRequest;
+import io.fenceq.protocol.v1.ListQueuesRequest;
+import io.fenceq.protocol.v1.ListQueuesResponse;
+import io.fenceq.protocol.v1.ListTasksRequest;
+import io.fenceq.protocol.v1.ListTasksResponse;
+import io.fenceq.protocol.v1.OrderingKey;
+import io.fenceq.protocol.v1.Queue;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.RepairAction;
+import io.fenceq.protocol.v1.RepairResult;
+import io.fenceq.protocol.v1.RepairTaskRequest;
+import io.fenceq.protocol.v1.RepairTasksRequest;
+import io.fenceq.protocol.v1.RepairTasksResponse;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SuccessorAction;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
+import io.fenceq.protocol.v1.UpdateQueueRequest;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Changes queues, and inspects and repairs tasks. Thread-safe. Every method blocks, and is retried and fails like the
+ * other calls of its {@link FenceqClient}. A listing reads its pages as its stream is consumed.
+ */
+public final class FenceqAdmin {
+    private final Function<Request.Builder, Response> caller;
+
+    FenceqAdmin(Function<Request.Builder, Response> caller) {
+        this.caller = caller;
+    }
+
+    /** Changes the settings that are present in {@code settings}. */
+    @CanIgnoreReturnValue
+    public Queue updateQueue(String queue, QueueSettings settings) {
+        var update = UpdateQueueRequest.newBuilder().setQueue(queue).setSettings(settings);
+        return caller.apply(Request.newBuilder().setUpdateQueue(update)).getUpdateQueue();
+    }
+
+    /** Stops or resumes hand-outs. Enqueues and running attempts continue. */
+    @CanIgnoreReturnValue
+    public Queue setQueuePaused(String queue, boolean isPaused) {
+        return updateQueue(queue, QueueSettings.newBuilder().setPaused(isPaused).build());
+    }
+
+    /** Fails with QUEUE_CONFLICT if the queue has unfinished or dead-lettered tasks. Its task keys are forgotten. */
+    public void deleteQueue(String queue) {
+        var unused = caller.apply(Request.newBuilder()
+                .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(queue)));
+    }
+
+    /** Lists the queues whose names start with {@code prefix}, in name order and without their partitions. */
+    public Stream<Queue> listQueues(String prefix) {
+        var listing = ListQueuesRequest.newBuilder().setPrefix(prefix);
+        return streamPages(
+                        token -> caller.apply(Request.newBuilder().setListQueues(listing.setPageToken(token)))
+                                .getListQueues(),
+                        ListQueuesResponse::getNextPageToken)
+                .flatMap(page -> page.getQueuesList().stream());
+    }
+
+    /** Lists tasks by partition, then in commit order. The BLOCKED tasks name the blocked ordering keys. */
+    public Stream<TaskStatus> listTasks(String queue, TaskState state) {
+        var listing = ListTasksRequest.newBuilder().setQueue(queue).setState(state);
+        return streamPages(
+                        token -> caller.apply(Request.newBuilder().setListTasks(listing.setPageToken(token)))
+                                .getListTasks(),
+                        ListTasksResponse::getNextPageToken)
+                .flatMap(page -> page.getTasksList().stream());
+    }
+
+    /** Returns the key's current task, why it waits, and the first page of its successors. */
+    public OrderingKey getOrderingKey(String queue, String orderingKey) {
+        return getOrderingKeyPage(queue, orderingKey, "");
+    }
+
+    /** Lists the tasks behind the key's current task, in all queues of the ordering group. */
+    public Stream<TaskStatus> listSuccessors(String queue, String orderingKey) {
+        return streamPages(token -> getOrderingKeyPage(queue, orderingKey, token), OrderingKey::getNextPageToken)
+                .flatMap(page -> page.getSuccessorsList().stream());
+    }
+
+    /** Stops or resumes the key's hand-outs, in all queues of the ordering group. A running attempt continues. */
+    public void setOrderingKeyPaused(String queue, String orderingKey, boolean isPaused) {
+        var update = UpdateOrderingKeyRequest.newBuilder()
+                .setQueue(queue)
+                .setOrderingKey(orderingKey)
+                .setPaused(isPaused);
+        var unused = caller.apply(Request.newBuilder().setUpdateOrderingKey(update));
+    }
+
+    /** Makes a blocked task, or one that awaits a retry, ready. See {@link #repairTask} for {@code task}. */
+    @CanIgnoreReturnValue
+    public TaskStatus retryTask(TaskStatus task, String reason) {
+        return repairTask(createRepair(task, RepairAction.RETRY, reason).build());
+    }
+
+    /** Finishes a task that is not leased, without running it. See {@link #repairTask} for {@code task}. */
+    @CanIgnoreReturnValue
+    public TaskStatus cancelTask(TaskStatus task, SuccessorAction successors, String reason) {
+        return repairTask(createRepair(task, RepairAction.CANCEL, reason)
+                .setSuccessors(successors)
+                .build());
+    }
+
+    /** Appends a dead-lettered task to its key's order. See {@link #repairTask} for {@code task}. */
+    @CanIgnoreReturnValue
+    public TaskStatus redriveTask(TaskStatus task, String reason) {
+        return repairTask(createRepair(task, RepairAction.REDRIVE, reason).build());
+    }
+
+    /**
+     * Repairs one task, and returns its new status. The methods that take a {@link TaskStatus} call this one, and fail
+     * with TASK_STATE_CONFLICT if the task's ID or state has changed since that status was read.
+     */
+    @CanIgnoreReturnValue
+    public TaskStatus repairTask(RepairTaskRequest repair) {
+        return caller.apply(Request.newBuilder().setRepairTask(repair)).getRepairTask();
+    }
+
+    /**
+     * Repairs every task that matches the filter, each on its own, and passes each result to {@code onResult}. A result
+     * has a problem if its task was not repaired, or not certainly. A dry run only reports the matching tasks.
+     */
+    public void repairTasks(RepairTasksRequest repair, Consumer<RepairResult> onResult) {
+        streamPages(
+                        token -> caller.apply(Request.newBuilder()
+                                        .setRepairTasks(repair.toBuilder().setPageToken(token)))
+                                .getRepairTasks(),
+                        RepairTasksResponse::getNextPageToken)
+                .forEachOrdered(page -> page.getResultsList().forEach(onResult));
+    }
+
+    private OrderingKey getOrderingKeyPage(String queue, String orderingKey, String pageToken) {
+        var query = GetOrderingKeyRequest.newBuilder()
+                .setQueue(queue)
+                .setOrderingKey(orderingKey)
+                .setPageToken(pageToken);
+        return caller.apply(Request.newBuilder().setGetOrderingKey(query)).getGetOrderingKey();
+    }
+
+    private static RepairTaskRequest.Builder createRepair(TaskStatus task, RepairAction action, String reason) {
+        var repair = RepairTaskRequest.newBuilder()
+                .setQueue(task.getQueue())
+                .setTaskKey(task.getTaskKey())
+                .setAction(action)
+                .setReason(reason)
+                .setExpectedTaskId(task.getTaskId())
+                .setExpectedState(task.getState());
+        return task.hasOrderingKey() ? repair.setOrderingKey(task.getOrderingKey()) : repair;
+    }
+
+    private static <P> Stream<P> streamPages(Function<String, P> readPage, Function<P, String> getNextPageToken) {
+        return Stream.iterate(readPage.apply(""), Objects::nonNull, page -> {
+            String token = getNextPageToken.apply(page);
+            return token.isEmpty() ? null : readPage.apply(token);
+        });
+    }
+}

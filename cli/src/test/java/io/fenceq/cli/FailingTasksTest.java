@@ -305,8 +305,9 @@ class FailingTasksTest {
 
     private void waitForCount(String queue, ToLongFunction<TaskCounts> toCount, long expectedCount) throws Exception {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        for (TaskCounts counts;
-                toCount.applyAsLong(counts = client.getQueue(queue).getCounts()) != expectedCount; ) {
+        while (true) {
+            TaskCounts counts = client.getQueue(queue).getCounts();
+            if (toCount.applyAsLong(counts) == expectedCount) return;
             assertTrue(System.nanoTime() - deadlineNanos < 0, "expectedCount=" + expectedCount + ", " + counts);
             Thread.sleep(20);
         }

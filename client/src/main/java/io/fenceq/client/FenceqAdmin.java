@@ -118,7 +118,8 @@ public final class FenceqAdmin {
     }
 
     /**
-     * Repairs one task, and returns its new status. The methods that take a {@link TaskStatus} call this one, and fail
+     * Repairs one task, and returns its new status. After an unknown outcome the call is not repeated: inspect the task.
+     * The methods that take a {@link TaskStatus} call this one, and fail
      * with TASK_STATE_CONFLICT if the task's ID or state has changed since that status was read.
      */
     @CanIgnoreReturnValue

@@ -6,18 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.protocol.v1.CreateQueueRequest;
-import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Queue;
-import io.fenceq.protocol.v1.QueueSettings;
-import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskStatus;
-import io.fenceq.protocol.v1.UpdateQueueRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -133,26 +129,6 @@ public final class FenceqClient implements AutoCloseable {
         return call(Request.newBuilder()
                         .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)))
                 .getGetQueue();
-    }
-
-    /** Changes the settings that are present in {@code settings}. */
-    @CanIgnoreReturnValue
-    public Queue updateQueue(String queue, QueueSettings settings) {
-        return call(Request.newBuilder()
-                        .setUpdateQueue(
-                                UpdateQueueRequest.newBuilder().setQueue(queue).setSettings(settings)))
-                .getUpdateQueue();
-    }
-
-    /** Deletes a queue that has no unfinished or dead-lettered task. */
-    public void deleteQueue(String queue) {
-        call(Request.newBuilder().setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(queue)));
-    }
-
-    /** Retries, cancels or redrives a task. After an unknown outcome the call is not repeated: inspect the task. */
-    @CanIgnoreReturnValue
-    public TaskStatus repairTask(RepairTaskRequest request) {
-        return call(Request.newBuilder().setRepairTask(request)).getRepairTask();
     }
 
     /** {@code orderingKey} is needed to find a keyed task in a queue with several partitions. */

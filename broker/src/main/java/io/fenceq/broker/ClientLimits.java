@@ -19,6 +19,9 @@ final class ClientLimits {
     /** The elements of one JSON array or object, and the requests of one stream frame. */
     static final int MAX_ELEMENT_COUNT = 65_536;
 
+    /** The protobuf fields or JSON tokens of one message. It fits a batch of 1,000 tasks with 64 headers each. */
+    static final int MAX_FIELD_COUNT = 262_144;
+
     static final int MAX_CONNECTION_COUNT = 50_000;
     static final int MAX_CALLS_PER_CONNECTION = 1_000;
 

@@ -28,6 +28,9 @@ final class ClientStream implements Http2Call.Listener {
     /** Reading pauses while more output than this is waiting for the client. */
     private static final int MAX_UNSENT_BYTES = 256 << 10;
 
+    /** The core leases no further task to a worker that is this far behind its output. */
+    private static final int MAX_WRITABLE_BYTES = 2 << 20;
+
     /** The memory that a parsed frame or request takes beyond its encoding. */
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
@@ -38,6 +41,9 @@ final class ClientStream implements Http2Call.Listener {
     private final Principal principal;
     private final CoreAccess.HandOff handOff;
     private final CoreLink coreLink = new CoreLink();
+
+    /** Read by the core thread. */
+    private volatile boolean isWritable = true;
 
     private long unprocessedBytes;
     private int unansweredCount;
@@ -67,11 +73,12 @@ final class ClientStream implements Http2Call.Listener {
 
     @Override
     public void onProgress() {
+        updateWritability();
         try {
             while (!isInputEnded
                     && unprocessedBytes <= MAX_UNPROCESSED_BYTES
                     && call.getUnsentBytes() <= MAX_UNSENT_BYTES) {
-                ClientFrame frame = call.pollMessage(ClientFrame.parser());
+                ClientFrame frame = call.pollFrame();
                 if (frame == null) break;
                 handleFrame(frame);
             }
@@ -145,7 +152,12 @@ final class ClientStream implements Http2Call.Listener {
         if (frame.hasProblem()) finalProblem = frame.getProblem();
         unansweredCount -= frame.getResponsesCount();
         call.sendMessage(frame);
+        updateWritability();
         if (isInputEnded && unansweredCount == 0) endOutput();
+    }
+
+    private void updateWritability() {
+        if (isWritable != call.getUnsentBytes() <= MAX_WRITABLE_BYTES) isWritable = !isWritable;
     }
 
     /** Stops reading. The stream ends, with {@code problem} if not null, once its requests are answered. */
@@ -201,6 +213,11 @@ final class ClientStream implements Http2Call.Listener {
         @Override
         public void send(ServerFrame frame) {
             handOff.fromCore().execute(() -> sendFrame(frame));
+        }
+
+        @Override
+        public boolean isWritable() {
+            return isWritable;
         }
 
         @Override

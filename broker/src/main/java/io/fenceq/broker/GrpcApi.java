@@ -12,9 +12,12 @@ import io.fenceq.protocol.v1.Request;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.InputStream;
 
 /** Serves each unary method of the gRPC service as the {@link Operation} that takes the method's argument type. */
 final class GrpcApi {
@@ -39,8 +42,11 @@ final class GrpcApi {
         var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
         Operation operation =
                 Operation.findByArgumentType(schema.getMethodDescriptor().getInputType());
+        var typedMethod = (MethodDescriptor<Message, Message>) method;
         definition.addMethod(
-                (MethodDescriptor<Message, Message>) method,
+                typedMethod.toBuilder()
+                        .setRequestMarshaller(new ArgumentMarshaller(operation))
+                        .build(),
                 ServerCalls.asyncUnaryCall(
                         (argument, observer) -> serveCall(coreAccess, operation, argument, observer)));
     }
@@ -63,6 +69,26 @@ final class GrpcApi {
                         observer.onCompleted();
                     }
                 });
+    }
+
+    /** Parses an argument once {@link FieldCounter} has accepted it. */
+    private record ArgumentMarshaller(Operation operation) implements MethodDescriptor.Marshaller<Message> {
+        @Override
+        public InputStream stream(Message argument) {
+            return argument.toByteString().newInput();
+        }
+
+        @Override
+        public Message parse(InputStream input) {
+            Message.Builder argument = operation.createArgumentBuilder();
+            try {
+                byte[] bytes = input.readAllBytes();
+                FieldCounter.checkFieldCount(argument.getDescriptorForType(), bytes, 0, bytes.length);
+                return argument.mergeFrom(bytes).build();
+            } catch (IOException e) {
+                throw Status.INTERNAL.withCause(e).asRuntimeException();
+            }
+        }
     }
 
     private static void failCall(StreamObserver<Message> observer, Problem problem) {

@@ -2,7 +2,7 @@ package io.fenceq.broker;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,8 @@ final class GrpcMessageBuffer {
     }
 
     /** Removes the next message, or returns null if it is incomplete. Throws {@link ApiException} if it is refused. */
-    <T> @Nullable T pollMessage(Parser<T> parser) {
+    @Nullable
+    ClientFrame pollFrame() {
         if (getBufferedBytes() < PREFIX_BYTES) return null;
         if (bytes[readIndex] != 0)
             throw ApiException.createInvalidArgument("a stream's messages must not be compressed");
@@ -54,7 +55,8 @@ final class GrpcMessageBuffer {
             return null;
         }
         try {
-            return parser.parseFrom(bytes, readIndex + PREFIX_BYTES, length);
+            FieldCounter.checkFieldCount(ClientFrame.getDescriptor(), bytes, readIndex + PREFIX_BYTES, length);
+            return ClientFrame.parser().parseFrom(bytes, readIndex + PREFIX_BYTES, length);
         } catch (InvalidProtocolBufferException e) {
             throw new ApiException(GrpcProblems.describeMalformedMessage(e));
         } finally {

@@ -1,7 +1,7 @@
 package io.fenceq.broker;
 
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -68,8 +68,9 @@ final class Http2Call {
     }
 
     /** Returns the next message, or null and lets the client send more. Throws {@link ApiException} for a bad one. */
-    <T> @Nullable T pollMessage(Parser<T> parser) {
-        T message = input.pollMessage(parser);
+    @Nullable
+    ClientFrame pollFrame() {
+        ClientFrame message = input.pollFrame();
         isWaitingForInput = message == null;
         if (message == null && input.getBufferedBytes() > 0) {
             if (isHalfClosed) throw ApiException.createInvalidArgument("the stream ends in the middle of a message");

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -36,6 +37,7 @@ final class JsonReader {
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES) // Header names are clients' text.
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(ClientLimits.MAX_JSON_DEPTH)
+                    .maxTokenCount(ClientLimits.MAX_FIELD_COUNT)
                     .build())
             .build();
     private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -87,6 +89,10 @@ final class JsonReader {
                 if (json.nextToken() != null) {
                     throw createInvalidArgument("the request body continues after its JSON object");
                 }
+            } catch (StreamConstraintsException e) {
+                throw createInvalidArgument("the request body exceeds a limit: at most " + ClientLimits.MAX_FIELD_COUNT
+                        + " JSON tokens, nested " + ClientLimits.MAX_JSON_DEPTH
+                        + " deep, and no overlong name or number");
             } catch (IOException e) {
                 // The parser's message quotes the input, which may be a payload.
                 JsonLocation location = json.currentLocation();

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** A connection to another broker that receives frames of type I and sends type O, on the core thread. */
 final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionListener {
+    private static final int MAX_WRITABLE_BYTES = 8 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
 
     private final CoreLoop coreLoop;
@@ -61,6 +62,11 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     public void send(O frame) {
         byte[] body = frame.toByteArray();
         requireNonNull(connection).send(Frames.allocateFrame(body.length).writeBytes(body));
+    }
+
+    @Override
+    public boolean isWritable() {
+        return requireNonNull(connection).getUnsentBytes() <= MAX_WRITABLE_BYTES;
     }
 
     @Override

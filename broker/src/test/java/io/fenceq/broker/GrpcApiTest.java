@@ -201,8 +201,7 @@ class GrpcApiTest {
     @Test
     void endsStreamWithTooManyRequestsInOneFrame() throws Exception {
         TestStream stream = new TestStream(channel).startReading();
-        stream.sendRequests(
-                Collections.nCopies(ClientLimits.MAX_ELEMENT_COUNT + 1, createRequest(1, TASK.toBuilder())));
+        stream.sendRequests(Collections.nCopies(ClientLimits.MAX_ELEMENT_COUNT + 1, Request.getDefaultInstance()));
         assertTrue(stream.waitForProblem().getDetail().contains("65537 requests"));
     }
 

@@ -55,6 +55,20 @@ final class SingleBroker implements Clock {
         wallOffsetMillis += millis;
     }
 
+    BrokerCore getCore() {
+        return core;
+    }
+
+    void setSpaceLow(boolean isSpaceLow) {
+        cluster.setSpaceLow(isSpaceLow);
+    }
+
+    /** Lets time pass while the core does not run, as behind a long queue of inputs. */
+    void stallMillis(long millis) {
+        nowNanos += millis * MILLISECOND;
+        advanceMillis(0);
+    }
+
     /** Replaces the broker as a crash would. */
     void restart() {
         store.close();
@@ -67,12 +81,16 @@ final class SingleBroker implements Clock {
     }
 
     List<Response> submit(String request) {
-        List<Response> responses = new ArrayList<>();
         try {
-            core.submit(Principal.ANONYMOUS, TextFormat.parse(request, Request.class), responses::add);
+            return submit(TextFormat.parse(request, Request.class));
         } catch (TextFormat.ParseException e) {
             throw new IllegalArgumentException(e);
         }
+    }
+
+    List<Response> submit(Request request) {
+        List<Response> responses = new ArrayList<>();
+        core.submit(Principal.ANONYMOUS, request, responses::add);
         return responses;
     }
 

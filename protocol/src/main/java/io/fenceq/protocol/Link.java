@@ -8,6 +8,11 @@ public interface Link<F> {
     /** Queues {@code frame}, also while the connection is being established. Does nothing on a closed link. */
     void send(F frame);
 
+    /** Returns false while the receiver is several MiB behind. The sender should then start no further large frame. */
+    default boolean isWritable() {
+        return true;
+    }
+
     /** Closes the connection after the queued frames. This side's listener gets no further call. */
     void close();
 }

@@ -55,6 +55,11 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         return append(SMALL_MESSAGE_BYTES);
     }
 
+    /** See {@link Link#isWritable}. */
+    public boolean isWritable() {
+        return link.isWritable();
+    }
+
     /** Sends what is pending and closes the link. Later messages are dropped. */
     public void close() {
         if (isClosed) return;

@@ -46,6 +46,10 @@ final class ClientStream implements LinkListener<ClientFrame> {
         return writer.append(bytes);
     }
 
+    boolean isWritable() {
+        return writer.isWritable();
+    }
+
     @Override
     public void onFrame(ClientFrame frame) {
         silentCheckCount = 0;
@@ -89,7 +93,9 @@ final class ClientStream implements LinkListener<ClientFrame> {
 
     void checkLiveness() {
         if (++idleCheckCount >= IDLE_CHECKS_BEFORE_HEARTBEAT) append(0);
-        if (session != null && ++silentCheckCount >= SILENT_CHECKS_BEFORE_CLOSE) close();
+        if (session == null) return;
+        session.offerCredits();
+        if (++silentCheckCount >= SILENT_CHECKS_BEFORE_CLOSE) close();
     }
 
     private @Nullable Problem subscribe(ClientFrame frame) {

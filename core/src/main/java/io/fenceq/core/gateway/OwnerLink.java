@@ -1,11 +1,15 @@
 package io.fenceq.core.gateway;
 
+import io.fenceq.core.CoreMetrics;
 import io.fenceq.core.PeerConnector;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +31,9 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     private final Router router;
     private final FrameWriter<GatewayFrame, GatewayFrame.Builder> writer;
     private final Map<Long, Router.Step> stepsById = new LinkedHashMap<>();
+    private final EnqueueThrottle throttle;
+    private final Response refusal;
+    private long ownerLagNanos;
     private int silentCheckCount;
     private int idleCheckCount;
     private boolean isClosed;
@@ -34,6 +41,11 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     OwnerLink(Router router, Member member, PeerConnector peers) {
         this.router = router;
         incarnation = member.incarnation();
+        throttle = new EnqueueThrottle(router.context.layout.getShardCount());
+        refusal = Problems.createResponse(
+                ErrorCode.OVERLOADED,
+                "broker " + router.context.nodeName + " or the owner " + member.name()
+                        + " is saturated, and serves completions before further enqueues");
         writer = new FrameWriter<>(router.outbox, peers.connect(member, this), GatewayFrame.newBuilder());
         writer.append().setIncarnation(router.membership.getIncarnation());
     }
@@ -43,6 +55,12 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     }
 
     void sendStep(Router.Step step) {
+        // A refusal cannot say "not applied" of a step in doubt, and its retry is likely to be a cheap duplicate.
+        if (!step.call.isInDoubt && !throttle.tryAcquire(step.request)) {
+            router.context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
+            step.call.reply(refusal);
+            return;
+        }
         stepsById.put(step.request.getId(), step);
         writer.append(step.request.getSerializedSize()).addRequests(step.request);
     }
@@ -51,10 +69,12 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     public void onFrame(OwnerFrame frame) {
         silentCheckCount = 0;
         idleCheckCount = 0;
+        ownerLagNanos = frame.getLagNanos();
         router.observeViewVersion(frame.getViewVersion());
         router.listener.onHandOuts(this, frame);
         for (ShardResponse response : frame.getResponsesList()) {
             Router.Step step = stepsById.remove(response.getId());
+            throttle.release(response.getId());
             if (step != null) router.handleResponse(step, response);
         }
         router.listener.onAnnouncements(this, frame);
@@ -80,10 +100,14 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         List<Router.Step> expiredSteps = new ArrayList<>();
         stepsById.values().removeIf(step -> step.call.deadlineNanos <= nowNanos && expiredSteps.add(step));
         for (Router.Step step : expiredSteps) {
+            throttle.release(step.request.getId());
             step.call.isInDoubt = true;
             Router.failStep(step);
         }
         boolean isIdle = stepsById.isEmpty() && pullsById.isEmpty() && pollsByProbeId.isEmpty();
+        // The owner's last report is outdated once nothing more is expected from it.
+        if (isIdle) ownerLagNanos = 0;
+        throttle.adjustLimit(Math.max(ownerLagNanos, router.context.timers.getLagNanos()));
         if (isIdle && silentCheckCount == 0 && ++idleCheckCount < IDLE_CHECKS_BEFORE_PING) return;
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount == SILENT_CHECKS_BEFORE_CLOSE) close();

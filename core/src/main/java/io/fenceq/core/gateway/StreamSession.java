@@ -10,9 +10,15 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Subscription;
 import java.util.List;
 
-/** A worker's subscription on one stream. */
+/**
+ * A worker's subscription on one stream. Its credits count tasks, so this class also bounds their bytes: it offers the
+ * pool only as many credits as fit into a window at the recent task size, and none while the worker does not read.
+ */
 final class StreamSession extends Session {
     private static final int MAX_CREDITS = 1 << 20;
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final int INITIAL_TASK_BYTES = 16 << 10;
+    private static final int TASKS_PER_AVERAGE = 32;
 
     final ClientStream stream;
 
@@ -20,6 +26,10 @@ final class StreamSession extends Session {
     private final Subscription subscription;
     // The worker's clock is at least this far ahead of the broker's, since its timestamps arrive late.
     private long workerClockOffsetNanos;
+    // Each granted credit is withheld, free in the pool, or pulled.
+    private int withheldCredits;
+    private int pulledCredits;
+    private int averageTaskBytes = INITIAL_TASK_BYTES;
     private boolean isStopped;
     private boolean isStopAcknowledgmentDue;
 
@@ -37,7 +47,22 @@ final class StreamSession extends Session {
     }
 
     void grantCredits(long credits) {
-        if (!isStopped) pool.addCredits(this, (int) Math.min(credits, MAX_CREDITS - freeCredits));
+        withheldCredits = (int) Math.min(withheldCredits + credits, MAX_CREDITS);
+        offerCredits();
+    }
+
+    /** Moves credits between this session and the pool, as the window allows. */
+    void offerCredits() {
+        if (isStopped) return;
+        boolean isWritable = stream.isWritable();
+        int windowCredits = isWritable ? Math.max(1, WINDOW_BYTES / averageTaskBytes) : 0;
+        int delta = Math.max(-freeCredits, Math.min(withheldCredits, windowCredits - pulledCredits - freeCredits));
+        withheldCredits -= delta;
+        if (delta != 0) pool.addCredits(this, delta);
+        if (isWritable) return;
+        for (OutstandingPull pull : pulls) {
+            if (pull.supply.recallablePulls.contains(pull)) pull.recall();
+        }
     }
 
     /** Withdraws all credits. Hand-outs that are already being committed are still pushed. */
@@ -65,8 +90,10 @@ final class StreamSession extends Session {
     Pull.Builder preparePull(int requestedCredits) {
         int credits = Math.min(requestedCredits, freeCredits);
         pool.addCredits(this, -credits);
+        pulledCredits += credits;
         return Pull.newBuilder()
                 .setCredits(credits)
+                .setMaxBytes(WINDOW_BYTES)
                 .setWorkerId(subscription.getWorkerId())
                 .setLeaseMillis(subscription.getLeaseMillis());
     }
@@ -81,12 +108,16 @@ final class StreamSession extends Session {
         LeasedTask task = handOut.getTask();
         long deadlineMillis =
                 Math.floorDiv(leaseStartNanos + workerClockOffsetNanos, MILLISECOND) + task.getLeaseMillis();
-        stream.append(FrameWriter.SMALL_MESSAGE_BYTES + task.getSerializedSize())
-                .addTasks(task.toBuilder().setWorkerDeadlineMillis(deadlineMillis));
+        int taskBytes = FrameWriter.SMALL_MESSAGE_BYTES + task.getSerializedSize();
+        stream.append(taskBytes).addTasks(task.toBuilder().setWorkerDeadlineMillis(deadlineMillis));
+        averageTaskBytes += (taskBytes - averageTaskBytes) / TASKS_PER_AVERAGE;
+        pulledCredits--;
+        offerCredits();
     }
 
     @Override
     void onCreditsReturned(int credits, boolean isInDoubt) {
+        pulledCredits -= credits;
         grantCredits(credits);
     }
 

@@ -160,7 +160,11 @@ final class Dispatcher {
                 throttledSubscriptions.add(subscription);
                 return;
             }
-            if (!partition.leaseTask(subscription.pulls.iterator().next())) {
+            PendingPull pull = subscription.pulls.iterator().next();
+            if (!pull.subscriber.connection.isWritable()) {
+                // The gateway pulls again once it has read this answer, and so everything before it.
+                pull.returnUnusedCredits();
+            } else if (!partition.leaseTask(pull)) {
                 subscription.readyPartitions.remove(partition);
                 subscription.loadingPartitions.add(partition);
             } else if (subscription.readyPartitions.size() > 1) {

@@ -43,7 +43,13 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
     }
 
     OwnerFrame.Builder append(int bytes) {
-        return writer.append(bytes).setViewVersion(owner.membership.getView().version());
+        return writer.append(bytes)
+                .setViewVersion(owner.membership.getView().version())
+                .setLagNanos(owner.context.timers.getLagNanos());
+    }
+
+    boolean isWritable() {
+        return writer.isWritable();
     }
 
     void removePull(long pullId) {

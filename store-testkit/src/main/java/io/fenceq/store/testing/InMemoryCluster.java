@@ -28,6 +28,8 @@ public final class InMemoryCluster {
     private final Map<String, Registration> registrationsByName = new TreeMap<>();
     private MembershipView view = new MembershipView(1, List.of());
 
+    private volatile boolean isSpaceLow;
+
     public InMemoryCluster(int shardCount) {
         layout = new StoreLayout(1, 1, Collections.nCopies(shardCount, 0));
     }
@@ -37,6 +39,11 @@ public final class InMemoryCluster {
         Connection connection = new Connection(storeThread);
         connections.add(connection);
         return connection;
+    }
+
+    /** Sets what {@link Store#isSpaceLow} reports. */
+    public void setSpaceLow(boolean isSpaceLow) {
+        this.isSpaceLow = isSpaceLow;
     }
 
     private synchronized List<WriteResult> applyWrites(List<WriteOperation> operations) {
@@ -102,7 +109,7 @@ public final class InMemoryCluster {
 
         @Override
         public boolean isSpaceLow(int group) {
-            return false;
+            return isSpaceLow;
         }
 
         @Override

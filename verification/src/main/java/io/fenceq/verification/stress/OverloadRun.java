@@ -36,7 +36,7 @@ public final class OverloadRun {
     private static final int PROBE_SLOT_COUNT = 600;
 
     /** The tasks between enqueue and hand-out while capacity is measured. */
-    private static final int CAPACITY_WINDOW = 2_048;
+    private static final int CAPACITY_WINDOW = 8_192;
 
     /** The size of a run. {@code loadFactor} is the overload as a multiple of the measured capacity. */
     public record Options(int queueCount, int slotCount, double loadFactor, int warmUpSeconds, int seconds) {

@@ -1,0 +1,170 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.access.Principal;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.Subscription;
+import io.fenceq.protocol.v1.TaskCounts;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+    private static final int FLOOD_TASK_COUNT = 1_000;
+    private static final int WINDOW_BYTES = 4 << 20;
+
+    private final SingleBroker broker = new SingleBroker();
+    private int nextTaskIndex;
+
+    @BeforeEach
+    void createQueues() {
+        broker.createQueue("flooded", "");
+        broker.call("create_queue {queue: 'other' ordering_group: 'other'}");
+    }
+
+    @Test
+    void refusesOnlyTheFloodedQueuesEnqueuesWhileTheCoreLagsAndRecovers() {
+        broker.enqueueTasks("flooded", "account", "charge");
+        LeasedTask leased = broker.leaseTask("charge");
+        for (int index = 0; index < 20; index++) broker.stallMillis(150);
+
+        List<List<Response>> flood = submitEnqueues("flooded", FLOOD_TASK_COUNT);
+        List<List<Response>> others = submitEnqueues("other", 20);
+        broker.completeTask(leased);
+        long refusedCount = countRefusals(flood);
+        assertTrue(refusedCount > 0 && refusedCount < FLOOD_TASK_COUNT, "refusedCount=" + refusedCount);
+        assertEquals(0, countRefusals(others));
+        assertEquals(FLOOD_TASK_COUNT - refusedCount, getCounts("flooded").getReady());
+
+        broker.advanceMillis(5_000);
+        assertEquals(0, countRefusals(submitEnqueues("flooded", FLOOD_TASK_COUNT)));
+    }
+
+    @Test
+    void refusesNothingAfterOnePause() {
+        broker.stallMillis(1_000);
+
+        for (int index = 0; index < 10; index++) {
+            assertEquals(0, countRefusals(submitEnqueues("flooded", FLOOD_TASK_COUNT)));
+            broker.advanceMillis(100);
+        }
+    }
+
+    @Test
+    void refusesNewTasksButDrainsWhileTheDiskIsNearlyFull() {
+        broker.enqueueTasks("flooded", "account", "charge", "refund");
+        broker.setSpaceLow(true);
+
+        assertEquals(1, countRefusals(submitEnqueues("other", 1)));
+        broker.enqueueTasks("flooded", "account", "charge");
+        assertEquals(List.of("charge", "refund"), broker.drainTasks());
+        broker.setSpaceLow(false);
+        assertEquals(0, countRefusals(submitEnqueues("other", 1)));
+    }
+
+    @Test
+    void leasesBoundedBytesToAWorkerThatDoesNotReadAndTheRestOnceItDoes() {
+        int taskCount = 400;
+        var task = EnqueueTaskRequest.newBuilder()
+                .setQueue("flooded")
+                .setPayload(ByteString.copyFrom(new byte[256 << 10]));
+        for (int index = 0; index < taskCount; index++) {
+            Request request = Request.newBuilder()
+                    .setEnqueueTask(task.setTaskKey("task-" + index))
+                    .build();
+            assertTrue(broker.await(broker.submit(request)).hasEnqueueTask());
+        }
+        var worker = new WorkerLink();
+        broker.getCore()
+                .acceptClient(Principal.ANONYMOUS, worker)
+                .onFrame(ClientFrame.newBuilder()
+                        .setSubscription(
+                                Subscription.newBuilder().addQueues("flooded").setSessionId(1))
+                        .setCredits(4_096)
+                        .build());
+
+        broker.advanceMillis(1_000);
+        assertTrue(
+                worker.unreadBytes > 0 && worker.unreadBytes <= 4 * WINDOW_BYTES, "unreadBytes=" + worker.unreadBytes);
+        assertEquals(worker.taskCount, getCounts("flooded").getLeased());
+        for (int index = 0; index < 100; index++) {
+            worker.unreadBytes = 0;
+            broker.advanceMillis(100);
+        }
+        assertEquals(taskCount, worker.taskCount);
+    }
+
+    @Test
+    void writesNoMoreToTheStoreForIdleQueues() {
+        long emptyWriteCount = countWritesInOneMinute();
+        for (int index = 0; index < 1_000; index++) {
+            broker.call("create_queue {queue: 'idle-" + index + "' ordering_group: 'idle-" + index + "'}");
+        }
+
+        long writeCount = countWritesInOneMinute();
+        assertTrue(writeCount <= emptyWriteCount + 1, writeCount + " writes, against " + emptyWriteCount);
+    }
+
+    private long countWritesInOneMinute() {
+        broker.advanceMillis(20_000);
+        long countBefore = broker.getCore().getMetrics().get(CoreMetrics.Counter.STORE_WRITES);
+        broker.advanceMillis(60_000);
+        return broker.getCore().getMetrics().get(CoreMetrics.Counter.STORE_WRITES) - countBefore;
+    }
+
+    private List<List<Response>> submitEnqueues(String queue, int count) {
+        List<List<Response>> responses = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            responses.add(broker.submit(
+                    "enqueue_task {queue: '" + queue + "' task_key: 'task-" + nextTaskIndex++ + "' payload: ''}"));
+        }
+        return responses;
+    }
+
+    private long countRefusals(List<List<Response>> responses) {
+        List<Problem> problems = responses.stream()
+                .map(broker::await)
+                .filter(Response::hasProblem)
+                .map(Response::getProblem)
+                .toList();
+        problems.forEach(problem -> assertEquals(ErrorCode.OVERLOADED, problem.getCode()));
+        return problems.size();
+    }
+
+    private TaskCounts getCounts(String queue) {
+        return broker.call("get_queue {queue: '" + queue + "'}").getGetQueue().getCounts();
+    }
+
+    private static final class WorkerLink implements Link<ServerFrame> {
+        long unreadBytes;
+        int taskCount;
+
+        @Override
+        public void send(ServerFrame frame) {
+            unreadBytes += frame.getSerializedSize();
+            taskCount += frame.getTasksCount();
+        }
+
+        @Override
+        public boolean isWritable() {
+            return unreadBytes < WINDOW_BYTES / 2;
+        }
+
+        @Override
+        public void close() {
+            throw new AssertionError("the broker closed the worker's stream");
+        }
+    }
+}

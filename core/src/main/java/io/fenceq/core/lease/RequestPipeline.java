@@ -32,11 +32,14 @@ final class RequestPipeline<O, R> {
      *
      * @param indefiniteResult the result that says nothing about its operation
      * @param isAnsweredInOrder whether the store normally answers requests in the order in which they were sent
+     * @param backlogWindowFactor multiplies the limit on requests in flight while requests are full
      */
     record Kind(
             Class<?> indefiniteResult,
             long minDeadlineNanos,
             boolean isAnsweredInOrder,
+            int maxRequestBytes,
+            int backlogWindowFactor,
             Counter requestCounter,
             Counter timeoutCounter) {}
 
@@ -90,6 +93,8 @@ final class RequestPipeline<O, R> {
     private double medianNanos = 10 * MILLISECOND;
     private double retryBudget = MAX_RETRY_BUDGET;
     private int consecutiveOverdueCount;
+    // Whether operations did not fit into the last request.
+    private boolean isBacklogged;
 
     RequestPipeline(Context context, BiConsumer<List<O>, Consumer<List<R>>> sender, Kind kind) {
         this.context = context;
@@ -105,15 +110,20 @@ final class RequestPipeline<O, R> {
     }
 
     void flush() {
-        while (!sources.isEmpty() && inFlight.size() < context.options.maxRequestsInFlight()) {
-            var request = new Request<O, R>(context.options.maxBatchBytes());
+        while (!sources.isEmpty() && inFlight.size() < getMaxRequestsInFlight()) {
+            var request = new Request<O, R>(Math.min(context.options.maxBatchBytes(), kind.maxRequestBytes()));
             while (!sources.isEmpty() && !request.isFull()) {
                 Source<O, R> source = sources.remove();
                 source.isQueued = source.collectOperations(request);
                 if (source.isQueued) sources.add(source);
             }
+            isBacklogged = !sources.isEmpty();
             if (!request.operations.isEmpty()) send(request);
         }
+    }
+
+    private int getMaxRequestsInFlight() {
+        return context.options.maxRequestsInFlight() * (isBacklogged ? kind.backlogWindowFactor() : 1);
     }
 
     private void send(Request<O, R> request) {

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * it succeeds. Its callback runs once, or never if the tenure is fenced or the reader closed.
  */
 public final class ShardReader extends RequestPipeline.Source<ReadOperation, ReadResult> {
-    private static final int MAX_BYTES_PER_READ = 1 << 20;
+    private static final int MAX_BYTES_PER_SCAN = 1 << 20;
+    private static final int MAX_BYTES_PER_KEY_READ = 8 << 10;
+
+    /** A short row costs the store as much time as a row of this size. */
+    private static final int MIN_ROW_BYTES = 128;
 
     public interface ValueCallback {
         void onValue(byte @Nullable [] value);
@@ -33,14 +37,14 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
     /** Reads one row, in one operation with the other keys that are requested before the next store request. */
     public void readRow(byte[] key, int expectedBytes, ValueCallback callback) {
         KeyRead read = openKeyRead;
-        if (read == null || read.expectedBytes >= MAX_BYTES_PER_READ) {
+        if (read == null || read.expectedBytes >= MAX_BYTES_PER_KEY_READ) {
             read = new KeyRead();
             openKeyRead = read;
             enqueue(read);
         }
         read.keys.add(key);
         read.callbacks.add(callback);
-        read.expectedBytes += expectedBytes;
+        read.expectedBytes += Math.max(MIN_ROW_BYTES, expectedBytes);
     }
 
     public void scanRows(byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
@@ -48,7 +52,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
             @Override
             ReadOperation createOperation(int shard, long tenureEpoch, long minSequence) {
                 return new ReadOperation.Scan(
-                        shard, tenureEpoch, minSequence, fromKey, toKey, maxRows, MAX_BYTES_PER_READ);
+                        shard, tenureEpoch, minSequence, fromKey, toKey, maxRows, MAX_BYTES_PER_SCAN);
             }
 
             @Override
@@ -56,7 +60,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
                 callback.accept((ReadResult.Rows) result);
             }
         };
-        read.expectedBytes = Math.min(MAX_BYTES_PER_READ, 128L * maxRows);
+        read.expectedBytes = Math.min(MAX_BYTES_PER_SCAN, (long) MIN_ROW_BYTES * maxRows);
         enqueue(read);
     }
 
@@ -69,13 +73,14 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
     boolean collectOperations(RequestPipeline.Request<ReadOperation, ReadResult> request) {
         openKeyRead = null;
         while (!isClosed && !unsent.isEmpty()) {
-            if (request.isFull()) return true;
             Read read = unsent.remove();
             if (read.isAnswered) continue;
             request.add(
                     read.createOperation(tenure.getShard(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
                     read.expectedBytes,
                     read);
+            // One read per turn, so that shards share a request equally.
+            return !unsent.isEmpty();
         }
         return false;
     }

@@ -19,6 +19,11 @@ public final class StorePipelines {
     // Read latency has two modes, cache and disk, so twice the median would often be premature.
     private static final long MIN_READ_DEADLINE = 25 * MILLISECOND;
 
+    // One store thread serves a request, at up to 20 us per row. Small requests use several threads for a backlog, and
+    // keep its reads from delaying those of other shards.
+    private static final int MAX_READ_REQUEST_BYTES = 64 << 10;
+    private static final int READ_BACKLOG_WINDOW_FACTOR = 3;
+
     /** The buffer in which every shard encodes its commits. */
     final Mutations.Builder mutations = new Mutations.Builder();
 
@@ -37,6 +42,8 @@ public final class StorePipelines {
                             WriteResult.Unknown.class,
                             MIN_WRITE_DEADLINE,
                             true,
+                            Integer.MAX_VALUE,
+                            1,
                             Counter.STORE_WRITES,
                             Counter.STORE_WRITE_TIMEOUTS)));
             reads.add(new RequestPipeline<>(
@@ -46,6 +53,8 @@ public final class StorePipelines {
                             ReadResult.Unavailable.class,
                             MIN_READ_DEADLINE,
                             false,
+                            MAX_READ_REQUEST_BYTES,
+                            READ_BACKLOG_WINDOW_FACTOR,
                             Counter.STORE_READS,
                             Counter.STORE_READ_TIMEOUTS)));
         }

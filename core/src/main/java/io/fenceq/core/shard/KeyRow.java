@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyRow extends Row {
     private static final int OVERHEAD_BYTES = 400;
 
+    /** More would save further scans in a drain, but lengthen every write of a busy key. See journal/backlogs.md. */
+    private static final int MAX_STORED_SUCCESSORS = 4;
+
     /** Changed only by {@link TaskLifecycle}. */
     final KeyRecord.Builder record = KeyRecord.newBuilder();
 
@@ -37,7 +40,8 @@ final class KeyRow extends Row {
                     shard.resources.successorBudget,
                     pointer -> RowKeys.forSuccessor(key, pointer.getTaskId()),
                     record.getCurrentTaskId(),
-                    record.getSuccessorCount() == 0);
+                    record.getSuccessorCount() == record.getFirstSuccessorsCount());
+            successors.restoreFirstEntries(record.getFirstSuccessorsList());
         }
         return successors;
     }
@@ -67,6 +71,9 @@ final class KeyRow extends Row {
 
     @Override
     void encodeChanges(Mutations.Builder mutations) {
+        if (successors != null) {
+            record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(MAX_STORED_SUCCESSORS));
+        }
         if (exists()) mutations.put(key.toByteArray(), record.build().toByteArray(), Mutations.NEVER_EXPIRES);
         else if (isStored) mutations.delete(key.toByteArray());
         isStored = exists();

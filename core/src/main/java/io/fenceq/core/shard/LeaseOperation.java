@@ -2,14 +2,18 @@ package io.fenceq.core.shard;
 
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.HandOut;
+import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.protocol.v1.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /** Starts an attempt of a task that was taken from the ready index, and hands it out once that is committed. */
 final class LeaseOperation extends Operation {
     private final QueuePartition partition;
     private final TaskPointer pointer;
     private final LeaseGrant grant;
+    private boolean isFromStore;
+    private @Nullable TaskBody storedBody;
 
     LeaseOperation(QueuePartition partition, TaskPointer pointer, LeaseGrant grant) {
         super(partition.shard);
@@ -21,21 +25,54 @@ final class LeaseOperation extends Operation {
     @Override
     void run() {
         TaskRow task = requireTask(pointer.getTaskRow());
-        if (isWaiting()) return;
+        if (isWaiting()) {
+            readBody();
+            return;
+        }
         if (task.getState() != TaskState.READY || task.record.getTaskId() != pointer.getTaskId()) {
             onAborted();
         } else if (grant.isWithdrawn() || partition.getSettings().getPaused()) {
             partition.addReadyTask(pointer);
             onAborted();
         } else {
+            if (task.body == null) task.body = storedBody;
             task.requireBody(this);
-            if (!isWaiting()) startAttempt(task);
+            if (isWaiting()) {
+                isFromStore = true;
+                return;
+            }
+            startAttempt(task);
+            if (isFromStore && task.hasOrderingKey()) prefetchKeyRelease(task);
         }
     }
 
     @Override
     void onAborted() {
         grant.onRefund(pointer.getBodyBytes(), false);
+    }
+
+    /** Reads the body together with the task's row. The body row of a task ID never changes. */
+    private void readBody() {
+        isFromStore = true;
+        beginWait();
+        byte[] bodyKey = RowKeys.forPair(RowKeys.BODY, partition.getQueueId(), pointer.getTaskId());
+        shard.reader.readRow(bodyKey, pointer.getBodyBytes(), value -> {
+            if (value != null) storedBody = Row.parseValue(TaskBody.parser(), value);
+            endWait();
+        });
+    }
+
+    /** Brings the rows that the completion needs into the cache while the worker runs the task. */
+    private void prefetchKeyRelease(TaskRow task) {
+        shard.execute(new Operation(shard) {
+            @Override
+            void run() {
+                TaskRow current = requireTask(task.key);
+                if (!isWaiting() && current.getState() == TaskState.LEASED) {
+                    shard.lifecycle.requireKeyRelease(this, current);
+                }
+            }
+        });
     }
 
     private void startAttempt(TaskRow task) {

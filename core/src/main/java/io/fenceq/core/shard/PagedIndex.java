@@ -1,5 +1,6 @@
 package io.fenceq.core.shard;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
@@ -61,6 +62,19 @@ final class PagedIndex {
         this.toRowKey = toRowKey;
         cursor = isEmpty ? END : TaskPointer.newBuilder().setTaskId(afterTaskId).build();
         pageRows = getMinPageRows();
+    }
+
+    /** Starts the window of a new index with its first entries, in order. */
+    void restoreFirstEntries(List<TaskPointer> entries) {
+        if (entries.isEmpty()) return;
+        window.addAll(entries);
+        budget.remainingEntries -= entries.size();
+        if (!isComplete()) cursor = getPositionAfter(window.last());
+    }
+
+    /** Returns up to {@code maxCount} first entries, from the window only. */
+    Iterable<TaskPointer> peekFirst(int maxCount) {
+        return Iterables.limit(window, maxCount);
     }
 
     /** Returns whether the window holds all entries. */
@@ -157,13 +171,15 @@ final class PagedIndex {
             last = Row.parseValue(TaskPointer.parser(), row.value());
             isPresentByEntry.putIfAbsent(last, true);
         }
-        TaskPointer pageEnd = page.hasMore()
-                ? last.toBuilder().setTaskId(last.getTaskId() + 1).build()
-                : END;
+        TaskPointer pageEnd = page.hasMore() ? getPositionAfter(last) : END;
         cursor = ORDER.compare(pageEnd, pageLoad.limit) < 0 ? pageEnd : pageLoad.limit;
         isPresentByEntry.headMap(cursor).forEach((entry, isPresent) -> {
             if (isPresent && window.add(entry)) budget.remainingEntries--;
         });
+    }
+
+    private static TaskPointer getPositionAfter(TaskPointer entry) {
+        return entry.toBuilder().setTaskId(entry.getTaskId() + 1).build();
     }
 
     private int getMinPageRows() {

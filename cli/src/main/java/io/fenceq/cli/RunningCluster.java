@@ -1,7 +1,9 @@
 package io.fenceq.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.client.ClientSecurity;
 import io.fenceq.verification.stress.StressedCluster;
 import java.io.File;
 import java.io.IOException;
@@ -24,6 +26,8 @@ final class RunningCluster implements StressedCluster {
         cluster = ClusterFile.readFrom(dataDirectory)
                 .orElseThrow(
                         () -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
+        checkArgument(
+                !LocalSecurity.isSecure(cluster.nodes()), "this benchmark needs a cluster without TLS and tokens");
     }
 
     @Override
@@ -70,7 +74,7 @@ final class RunningCluster implements StressedCluster {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(broker.logFile())))
                 .start();
-        for (String obstacle; (obstacle = SettlementCheck.findBrokerObstacle(brokers)) != null; ) {
+        for (String obstacle; (obstacle = SettlementCheck.findBrokerObstacle(ClientSecurity.NONE, brokers)) != null; ) {
             pauseBeforeRetry(deadlineNanos, obstacle);
         }
     }

@@ -77,7 +77,8 @@ public final class Simulation {
                 scheduler.drawElement(List.of(3, 1_000, 1_000)));
         int shardCount = scheduler.drawElement(List.of(1, 2, 3, 6));
         return new SimulatedCluster.Topology(
-                scheduler.getRandom().nextInt(isRolling ? 2 : 1, 5),
+                // An owner announces tasks to more than four gateways one at a time.
+                scheduler.drawChance(0.2) ? 7 : scheduler.getRandom().nextInt(isRolling ? 2 : 1, 5),
                 shardCount,
                 scheduler.getRandom().nextInt(1, Math.min(2, shardCount) + 1),
                 options);

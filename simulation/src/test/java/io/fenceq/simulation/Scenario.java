@@ -48,10 +48,14 @@ final class Scenario {
 
     /** Starts two brokers and creates {@link #QUEUE} with a partition in every shard. */
     Scenario(int shardCount) {
-        cluster = new SimulatedCluster(scheduler, new SimulatedCluster.Topology(2, shardCount, 1, OPTIONS));
+        this(2, shardCount);
+    }
+
+    Scenario(int brokerCount, int shardCount) {
+        cluster = new SimulatedCluster(scheduler, new SimulatedCluster.Topology(brokerCount, shardCount, 1, OPTIONS));
         store = cluster.getStore();
         runUntil(() -> cluster.isSettled()
-                && cluster.getBrokers().get(0).getCore().getStatus().members().size() == 2);
+                && cluster.getBrokers().get(0).getCore().getStatus().members().size() == brokerCount);
         createQueue(getOwner(), shardCount);
     }
 

@@ -12,7 +12,8 @@ import java.util.Set;
  *
  * <p>Credits go first to owners that have announced tasks. Spare credits follow the hand-outs: each one earns its owner
  * standing credits, with which it leases the next task in the commit that enqueues it. A reserve stays here for
- * announcements, and if it runs out, the standing credits are recalled.
+ * announcements, and if it runs out, the standing credits are recalled. A pool with fewer free credits than owners
+ * leaves none standing, because most would wait at an owner that has no task.
  */
 final class WorkerPool {
     private static final int STANDING_CREDITS_PER_HAND_OUT = 2;
@@ -118,16 +119,18 @@ final class WorkerPool {
     }
 
     void distributeCredits() {
+        boolean hasSpareCredits = freeStandingCredits >= suppliesByLink.size();
         while (!announcedSupplies.isEmpty() && !freeSessions.isEmpty()) {
             Supply supply = announcedSupplies.iterator().next();
             announcedSupplies.remove(supply);
             Session session = freeSessions.iterator().next();
             int fairShare = Math.max(1, session.freeCredits / (announcedSupplies.size() + 1));
-            supply.announcedTasks -= sendPull(session, supply, Math.min(supply.announcedTasks, fairShare));
+            supply.announcedTasks -= sendPull(
+                    session, supply, Math.min(supply.announcedTasks, fairShare), hasSpareCredits && session.canStand());
             if (supply.announcedTasks > 0) announcedSupplies.add(supply);
         }
-        if (announcedSupplies.isEmpty()) leaveStandingCredits();
-        else recallStandingCredits();
+        if (!announcedSupplies.isEmpty()) recallStandingCredits();
+        else if (hasSpareCredits) leaveStandingCredits();
         for (Supply supply : earningSupplies) supply.earnedCredits = 0;
         earningSupplies.clear();
         if (!activePolls.isEmpty()) List.copyOf(activePolls).forEach(PollSession::checkFinished);
@@ -142,7 +145,7 @@ final class WorkerPool {
                         .filter(Session::canStand)
                         .findFirst()
                         .orElseThrow();
-                credits -= sendPull(session, supply, (int) credits);
+                credits -= sendPull(session, supply, (int) credits, true);
             }
         }
     }
@@ -156,14 +159,14 @@ final class WorkerPool {
         }
     }
 
-    private int sendPull(Session session, Supply supply, int requestedCredits) {
+    private int sendPull(Session session, Supply supply, int requestedCredits, boolean isStanding) {
         Pull.Builder request = session.preparePull(requestedCredits);
         if (freeSessions.remove(session)) freeSessions.add(session);
         var pull =
                 new OutstandingPull(pools.createId(), session, supply, request.getCredits(), pools.context.getNanos());
         session.pulls.add(pull);
         supply.link.pullsById.put(pull.id, pull);
-        if (session.canStand()) supply.recallablePulls.add(pull);
+        if (isStanding) supply.recallablePulls.add(pull);
         supply.outstandingCredits += pull.credits;
         outstandingCredits += pull.credits;
         supply.link
@@ -171,7 +174,7 @@ final class WorkerPool {
                 .addPulls(request.setPullId(pull.id)
                         .setPoolId(id)
                         .setSessionId(session.id)
-                        .setIsStanding(session.canStand()));
+                        .setIsStanding(isStanding));
         return pull.credits;
     }
 }

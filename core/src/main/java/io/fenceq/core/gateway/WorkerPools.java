@@ -171,7 +171,7 @@ final class WorkerPools implements Router.Listener {
 
     private void connectToOwners() {
         if (poolsById.isEmpty()) return;
-        for (Member member : router.membership.getOwners()) router.openLink(member);
+        for (Member member : router.membership.getLinkTargets()) router.openLink(member);
     }
 
     private void maintainPools() {

@@ -21,21 +21,30 @@ public final class Membership {
     private static final long HEARTBEAT_INTERVAL = 200 * MILLISECOND;
     private static final long MAX_VIEW_AGE = 1_500 * MILLISECOND;
 
+    // A new broker takes no shards while the gateways connect and subscribe, which keeps a cold JVM busy for about a
+    // second in a large cluster. See journal/scale.md.
+    private static final long STANDBY_QUIET_TIME = 200 * MILLISECOND;
+    private static final long MAX_STANDBY_TIME = 5_000 * MILLISECOND;
+
     private final Context context;
     private final Store store;
     private final Timers.Timer heartbeatTimer;
     private final List<Consumer<MembershipView>> listeners = new ArrayList<>();
     private final Map<Long, Member> membersByIncarnation = new HashMap<>();
+    private final Timers.Timer activationTimer;
     private Member self;
+    private boolean isStandby = true;
+    private long standbyDeadlineNanos;
     private MembershipView view = new MembershipView(0, List.of());
     private Member[] ownersByShard = new Member[0];
-    private Set<Member> owners = Set.of();
+    private Set<Member> linkTargets = Set.of();
     private long freshUntilNanos;
 
     public Membership(Context context, Store store, Member self) {
         this.context = context;
         this.store = store;
-        this.self = self;
+        this.self = withDraining(self, true);
+        activationTimer = context.timers.create(() -> publishState(false));
         heartbeatTimer = context.timers.create(this::sendHeartbeat);
         heartbeatTimer.scheduleWithin(0);
         store.setViewListener(this::adoptView);
@@ -63,9 +72,9 @@ public final class Membership {
         return ownersByShard.length == 0 ? null : ownersByShard[shard];
     }
 
-    /** Returns the brokers that have a shard. There are never more of them than shards. */
-    public Set<Member> getOwners() {
-        return owners;
+    /** Returns the brokers to which a gateway with workers connects: those that have a shard or may be about to. */
+    public Set<Member> getLinkTargets() {
+        return linkTargets;
     }
 
     public boolean isAssignedHere(int shard) {
@@ -83,12 +92,29 @@ public final class Membership {
     }
 
     public void startDraining() {
-        self = new Member(self.name(), self.incarnation(), self.peerAddress(), self.httpAddress(), true);
-        sendHeartbeat();
+        publishState(true);
+    }
+
+    /** Delays the end of the standby, because a gateway has connected. */
+    public void extendStandby() {
+        if (!isStandby || standbyDeadlineNanos == 0) return;
+        activationTimer.cancel();
+        activationTimer.scheduleBy(Math.min(standbyDeadlineNanos, context.getNanos() + STANDBY_QUIET_TIME));
     }
 
     public boolean isDrainingPublished() {
         return self.isDraining() && self.equals(membersByIncarnation.get(self.incarnation()));
+    }
+
+    private void publishState(boolean isDraining) {
+        isStandby = false;
+        activationTimer.cancel();
+        self = withDraining(self, isDraining);
+        sendHeartbeat();
+    }
+
+    private static Member withDraining(Member member, boolean isDraining) {
+        return new Member(member.name(), member.incarnation(), member.peerAddress(), member.httpAddress(), isDraining);
     }
 
     private void sendHeartbeat() {
@@ -112,7 +138,15 @@ public final class Membership {
         ownersByShard = view.members().isEmpty()
                 ? new Member[0]
                 : Placement.assignShards(view.members(), context.layout.getShardCount());
-        owners = ImmutableSet.copyOf(ownersByShard);
+        linkTargets = ImmutableSet.<Member>builder()
+                .add(ownersByShard)
+                .addAll(view.members().stream().filter(Member::isDraining).iterator())
+                .build();
+        if (isStandby && standbyDeadlineNanos == 0 && isMember(self.incarnation())) {
+            boolean isColdStart = view.members().stream().allMatch(Member::isDraining);
+            standbyDeadlineNanos = context.getNanos() + (isColdStart ? 1 : MAX_STANDBY_TIME);
+            extendStandby();
+        }
         for (Consumer<MembershipView> listener : listeners) listener.accept(previousView);
     }
 }

@@ -1,11 +1,9 @@
 package io.fenceq.core.owner;
 
-import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.PoolSubscription;
 import io.fenceq.core.shard.QueuePartition;
 import io.fenceq.core.shard.ShardResources;
@@ -16,16 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Matches an owner's ready tasks with the gateways' credits, round-robin over queues and over pulls.
- *
- * <p>If tasks are ready and no credit is here, it announces them to a few gateways, and to four times as many after each
- * short wait. So a task finds any free slot, yet the usual task costs a constant number of messages.
- */
+/** Matches an owner's ready tasks with the gateways' credits, round-robin over queues and over pulls. */
 final class Dispatcher {
-    private static final int INITIAL_FAN_OUT = 3;
-    private static final int FAN_OUT_GROWTH = 4;
-    private static final long ANNOUNCEMENT_INTERVAL = 2 * MILLISECOND;
     private static final long MAX_STANDING_TIME = 5 * SECOND;
 
     final Context context;
@@ -37,6 +27,7 @@ final class Dispatcher {
     // Subscriptions with credits and ready tasks, held back by maxLeases or maxPendingBytes.
     private final Set<Subscription> throttledSubscriptions = new LinkedHashSet<>();
     private final Timers.Timer standingPullTimer;
+    private final Announcer.PullTimeout pullTimeout = new Announcer.PullTimeout();
     private int reservedCount;
     private long reservedBytes;
 
@@ -70,15 +61,14 @@ final class Dispatcher {
     Subscriber subscribe(GatewayConnection connection, PoolSubscription pool) {
         Subscription subscription =
                 subscriptionsBySelectors.computeIfAbsent(List.copyOf(pool.getSelectorsList()), key -> {
-                    var created = new Subscription(key, context.timers, this::announceToMore);
+                    var created = new Subscription(key, context, pullTimeout);
                     index.addSubscription(created).stream()
                             .filter(QueuePartition::isDispatchable)
                             .forEach(created.readyPartitions::add);
                     return created;
                 });
         var subscriber = new Subscriber(connection, pool.getPoolId(), subscription);
-        subscription.subscribers.addFirst(subscriber);
-        subscription.announcementFanOut = 0;
+        subscription.announcer.addSubscriber(subscriber);
         markChanged(subscription);
         return subscriber;
     }
@@ -86,10 +76,9 @@ final class Dispatcher {
     /** The subscriber has no pull with unused credits. */
     void unsubscribe(Subscriber subscriber) {
         Subscription subscription = subscriber.subscription;
-        subscription.subscribers.remove(subscriber);
-        subscription.pullingSubscribers.remove(subscriber);
-        if (!subscription.subscribers.isEmpty()) return;
-        subscription.announcementTimer.cancel();
+        subscription.announcer.removeSubscriber(subscriber);
+        markChanged(subscription);
+        if (subscription.announcer.getSubscriberCount() > 0) return;
         subscription.readyPartitions.clear();
         subscriptionsBySelectors.remove(subscription.selectors);
         index.removeSubscription(subscription);
@@ -101,8 +90,7 @@ final class Dispatcher {
         subscription.pulls.add(pull);
         if (pull.getPull().getIsStanding()) standingPullTimer.scheduleWithin(SECOND);
         else subscription.immediatePullCount++;
-        if (subscriber.isAnnounced) subscription.pullingSubscribers.add(subscriber);
-        subscriber.isAnnounced = false;
+        subscription.announcer.recordPull(subscriber);
         markChanged(subscription);
     }
 
@@ -129,17 +117,6 @@ final class Dispatcher {
         reservedBytes -= bodyBytes;
     }
 
-    /** Tells {@code subscriber} how many tasks lack a credit. */
-    void announce(Subscriber subscriber) {
-        int taskCount = subscriber.subscription.estimateReadyTasks();
-        subscriber.isAnnounced = taskCount > 0;
-        subscriber
-                .connection
-                .append()
-                .addAnnouncements(
-                        Announcement.newBuilder().setPoolId(subscriber.poolId).setTaskCount(taskCount));
-    }
-
     void dispatchTasks() {
         if (!throttledSubscriptions.isEmpty() && hasCapacity()) {
             throttledSubscriptions.forEach(this::markChanged);
@@ -148,7 +125,7 @@ final class Dispatcher {
         for (Subscription subscription; (subscription = changedSubscriptions.poll()) != null; ) {
             leaseTasks(subscription);
             subscription.isChanged = false;
-            updateAnnouncements(subscription);
+            subscription.announcer.updateAnnouncements();
         }
     }
 
@@ -175,47 +152,6 @@ final class Dispatcher {
         if (subscription.immediatePullCount == 0 || !subscription.loadingPartitions.isEmpty()) return;
         for (PendingPull pull : List.copyOf(subscription.pulls)) {
             if (!pull.getPull().getIsStanding()) pull.returnUnusedCredits();
-        }
-    }
-
-    private void updateAnnouncements(Subscription subscription) {
-        boolean lacksCredits = subscription.pulls.isEmpty() && subscription.findReadyPartition() != null;
-        for (Subscriber subscriber : subscription.pullingSubscribers) {
-            if (lacksCredits) {
-                announce(subscriber);
-            } else {
-                subscriber.isAnnounced = false;
-                subscriber
-                        .connection
-                        .append()
-                        .addAnnouncements(Announcement.newBuilder().setPoolId(subscriber.poolId));
-            }
-        }
-        subscription.pullingSubscribers.clear();
-        if (!lacksCredits) {
-            subscription.announcementFanOut = 0;
-            subscription.announcementTimer.cancel();
-        } else if (subscription.announcementFanOut == 0) {
-            announceToMore(subscription);
-        } else {
-            subscription.announcementTimer.scheduleWithin(ANNOUNCEMENT_INTERVAL);
-        }
-    }
-
-    private void announceToMore(Subscription subscription) {
-        ArrayDeque<Subscriber> subscribers = subscription.subscribers;
-        int fanOut = Math.max(INITIAL_FAN_OUT, FAN_OUT_GROWTH * subscription.announcementFanOut);
-        subscription.announcementFanOut = Math.min(fanOut, subscribers.size());
-        for (int remaining = subscribers.size(); remaining > 0; remaining--) {
-            Subscriber subscriber = subscribers.element();
-            if (!subscriber.isAnnounced) {
-                if (fanOut-- == 0) {
-                    subscription.announcementTimer.scheduleWithin(ANNOUNCEMENT_INTERVAL);
-                    return;
-                }
-                announce(subscriber);
-            }
-            subscribers.add(subscribers.remove());
         }
     }
 

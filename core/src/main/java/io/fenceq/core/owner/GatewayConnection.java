@@ -82,7 +82,8 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
                     request, response -> sendResponse(response.setId(id).build()));
         }
         for (Probe probe : frame.getProbesList()) {
-            owner.dispatcher.announce(getSubscriber(probe.getPoolId()));
+            Subscriber subscriber = getSubscriber(probe.getPoolId());
+            subscriber.subscription.announcer.answerProbe(subscriber);
             append().addAnsweredProbeIds(probe.getProbeId());
         }
         for (long poolId : frame.getClosedPoolIdsList()) {

@@ -93,6 +93,7 @@ public final class Owner {
         GatewayConnection previous = connectionsByIncarnation.get(incarnation);
         if (previous != null) previous.close();
         connectionsByIncarnation.put(incarnation, connection);
+        membership.extendStandby();
     }
 
     void removeConnection(long incarnation) {

@@ -6,8 +6,11 @@ final class Subscriber {
     final long poolId;
     final Subscription subscription;
 
-    /** Whether the last announcement reported ready tasks. The gateway then pulls as soon as it has a credit. */
-    boolean isAnnounced;
+    /** The time of the last announcement that reported ready tasks. */
+    long announcedNanos;
+
+    /** Whether no pull has followed that announcement. */
+    boolean isUnmeasured;
 
     Subscriber(GatewayConnection connection, long poolId, Subscription subscription) {
         this.connection = connection;

@@ -1,15 +1,12 @@
 package io.fenceq.core.owner;
 
-import io.fenceq.core.common.Timers;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.shard.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The supply and demand for one list of selectors, over all gateways. */
@@ -18,10 +15,7 @@ final class Subscription {
     private static final int MAX_ANNOUNCED_TASKS = 4096;
 
     final List<String> selectors;
-    /** In the order of their next announcement. */
-    final ArrayDeque<Subscriber> subscribers = new ArrayDeque<>();
-    /** Announced subscribers that have pulled since, and so need a new number. */
-    final List<Subscriber> pullingSubscribers = new ArrayList<>();
+    final Announcer announcer;
     /** Pulls with unused credits, in the order in which they are served. */
     final Set<PendingPull> pulls = new LinkedHashSet<>();
     /** Served round-robin. It may hold partitions that are no longer dispatchable. */
@@ -29,16 +23,16 @@ final class Subscription {
     /** Partitions that have ready tasks, but await an index page. */
     final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>();
 
-    final Timers.Timer announcementTimer;
-    /** The number of subscribers in the last round of announcements; 0 while no ready task lacks a credit. */
-    int announcementFanOut;
-
     int immediatePullCount;
     boolean isChanged;
 
-    Subscription(List<String> selectors, Timers timers, Consumer<Subscription> announceAgain) {
+    Subscription(List<String> selectors, Context context, Announcer.PullTimeout pullTimeout) {
         this.selectors = selectors;
-        announcementTimer = timers.create(() -> announceAgain.accept(this));
+        announcer = new Announcer(context, this, pullTimeout);
+    }
+
+    boolean lacksCredits() {
+        return pulls.isEmpty() && findReadyPartition() != null;
     }
 
     @Nullable

@@ -37,6 +37,7 @@ public final class Network {
     private final List<Endpoint<?, ?>> clientEndpoints = new ArrayList<>();
     private long maxLatencyNanos = Scheduler.MILLI / 2;
     private double stallRate;
+    private long packetCount;
 
     public Network(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -67,7 +68,13 @@ public final class Network {
         return !blockCountsByRoute.isEmpty() && blockCountsByRoute.containsKey(new Route(from, to));
     }
 
+    /** Returns the number of packets so far, those of the store included. */
+    public long getPacketCount() {
+        return packetCount;
+    }
+
     long drawLatencyNanos() {
+        packetCount++;
         return scheduler.drawChance(stallRate)
                 ? scheduler.drawNanos(5 * Scheduler.MILLI, 2 * Scheduler.SECOND)
                 : scheduler.getRandom().nextLong(MIN_LATENCY_NANOS, maxLatencyNanos);

@@ -1,0 +1,65 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.simulation.runtime.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ManyBrokersScenarioTest {
+    private static final int BROKER_COUNT = 24;
+
+    private final Scenario scenario = new Scenario(BROKER_COUNT, BROKER_COUNT);
+    private final List<String> handledTaskKeys = new ArrayList<>();
+
+    @Test
+    void sendsFewerPacketsPerTaskThanTwoPerGatewayOnASlowNetwork() {
+        startWorkers(CompletableFuture.completedFuture(true));
+        Network network = scenario.cluster.getNetwork();
+        network.setMaxLatencyNanos(8 * MILLI);
+        int taskCount = 200;
+        long firstPacketCount = network.getPacketCount();
+        for (int index = 0; index < taskCount; index++) scenario.enqueueTask("key" + index, "task" + index);
+        scenario.runUntil(scenario.cluster.getState()::isDrained);
+
+        long packetsPerTask = (network.getPacketCount() - firstPacketCount) / taskCount;
+        assertTrue(packetsPerTask < 2 * BROKER_COUNT, "packetsPerTask=" + packetsPerTask);
+    }
+
+    @Test
+    void findsTheLastFreeSlot() {
+        startWorkers(new CompletableFuture<>());
+        for (int index = 0; index < BROKER_COUNT; index++) {
+            scenario.enqueueTask("key" + index, "task" + index);
+            scenario.scheduler.runFor(100 * MILLI);
+            assertEquals(index + 1, handledTaskKeys.size());
+        }
+    }
+
+    @Test
+    void givesANewBrokerNoShardUntilTheGatewaysHaveConnected() {
+        startWorkers(new CompletableFuture<>());
+        scenario.cluster.startBroker("new");
+        var core = scenario.cluster.getBroker("new").getCore();
+        scenario.runUntil(() -> core.getStatus().members().size() == BROKER_COUNT + 1);
+        scenario.scheduler.runFor(100 * MILLI);
+        assertFalse(core.isReady());
+        assertEquals(0, core.getStatus().assignedShardCount());
+        scenario.runUntil(core::isReady);
+    }
+
+    private void startWorkers(CompletableFuture<Boolean> handlerResult) {
+        for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
+            scenario.startWorker("worker-of-" + broker.getNode().getName(), broker, task -> {
+                handledTaskKeys.add(task.taskKey());
+                return handlerResult;
+            });
+        }
+    }
+}

@@ -24,10 +24,10 @@ import java.util.TreeSet;
  * and with an asynchronous commit.
  */
 final class Checkpointer {
-    private static final long INTERVAL_MILLIS = 500;
+    private static final long INTERVAL_MILLIS = 2_000;
     private static final long POLL_INTERVAL_MILLIS = 20;
     private static final int MAX_SHARDS_PER_STATEMENT = 64;
-    private static final long MAX_BYTES_PER_STATEMENT = 4 << 20;
+    private static final long MAX_BYTES_PER_STATEMENT = 16 << 20;
     private static final int MAX_EXPIRED_ROWS_PER_SHARD = 1_000;
 
     /** Returns each shard's checkpoint and last sequence, and the commits between them up to a total size. */

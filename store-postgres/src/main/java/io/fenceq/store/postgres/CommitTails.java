@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 final class CommitTails {
     /** Also bounds the commits that another broker must apply when it takes this broker's shards over. */
     private static final long MAX_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     private final AtomicLong totalBytes = new AtomicLong();
     private final List<CommitTail> tails;
@@ -32,6 +32,6 @@ final class CommitTails {
     }
 
     boolean isCheckpointUrgent() {
-        return totalBytes.get() >= MAX_BYTES / 4;
+        return totalBytes.get() >= MAX_BYTES / 2;
     }
 }

@@ -28,6 +28,7 @@
     <module>simulation</module>
     <module>verification</module>
     <module>cli</module>
+    <module>compatibility</module>
   </modules>
 
   <properties>

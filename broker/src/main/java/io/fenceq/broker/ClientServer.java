@@ -142,6 +142,8 @@ final class ClientServer {
                         .build(new UploadLimiter(unaryService, inputBudget)));
         builder.route().post(StreamApi.PATH).requestTimeoutMillis(0).build(streamApi);
 
+        new SqsEndpoint(coreAccess, accessControl).addRoutes(builder, inputBudget);
+
         addPage(builder, "/healthz", monitoring::serveLiveness);
         addPage(builder, "/readyz", monitoring::serveReadiness);
         addPage(builder, "/metrics", () -> {

@@ -58,7 +58,13 @@ public final class AuditLog {
                     ? addFields(line, nested)
                     : line.addKeyValue(
                             field.getKey().getJsonName(),
-                            Ascii.truncate(field.getValue().toString(), MAX_VALUE_CHARS, "..."));
+                            // The text of a map has line breaks between its entries.
+                            Ascii.truncate(
+                                    field.getKey().isMapField()
+                                            ? field.getValue().toString().replace('\n', ' ')
+                                            : field.getValue().toString(),
+                                    MAX_VALUE_CHARS,
+                                    "..."));
         }
         return line;
     }

@@ -1,0 +1,161 @@
+package io.fenceq.broker.sqs;
+
+import static io.fenceq.broker.sqs.SqsException.createInvalidParameter;
+import static io.fenceq.broker.sqs.SqsException.requireParameter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fenceq.broker.sqs.QueueConfigs.QueueConfig;
+import io.fenceq.broker.sqs.SqsModel.AttributeValue;
+import io.fenceq.broker.sqs.SqsModel.BatchInput;
+import io.fenceq.broker.sqs.SqsModel.SendEntry;
+import io.fenceq.broker.sqs.SqsModel.SendResult;
+import io.fenceq.protocol.v1.Deduplication;
+import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.EnqueueTasksRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * SendMessage and its batch form. The task key is the message ID and not the deduplication ID, because the same
+ * deduplication ID denotes a new message after 5 minutes, even while the first is queued (journal/sqs-adapter.md).
+ */
+final class SendActions {
+    private static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(5);
+
+    /** A valid message. {@code byteCount} is its size as SQS counts it. */
+    private record PendingMessage(SendEntry entry, EnqueueTaskRequest task, String bodyDigest, int byteCount) {
+        SendResult createResult(EnqueueTaskResponse response) {
+            // The SDKs compare the digests with their request, so a duplicate does not get those of the original.
+            return new SendResult(
+                    entry.id(),
+                    response.hasOriginal() ? response.getOriginal().getTaskKey() : task.getTaskKey(),
+                    ReceivedMessages.formatSequenceNumber(response.getTaskId()),
+                    bodyDigest,
+                    MessageContent.digestAttributes(requireNonNullElse(entry.messageAttributes(), Map.of())),
+                    MessageContent.digestAttributes(requireNonNullElse(entry.messageSystemAttributes(), Map.of())));
+        }
+    }
+
+    private final QueueConfigs configs;
+
+    SendActions(QueueConfigs configs) {
+        this.configs = configs;
+    }
+
+    CompletableFuture<?> sendMessage(SqsCall call, SendEntry input) {
+        return configs.getConfig(call, SqsNames.parseQueueUrl(input.queueUrl())).thenCompose(config -> {
+            PendingMessage message = prepareMessage(config, input);
+            return call.executeRequest(Request.newBuilder().setEnqueueTask(message.task))
+                    .thenApply(response -> message.createResult(response.getEnqueueTask()));
+        });
+    }
+
+    CompletableFuture<?> sendBatch(SqsCall call, BatchInput<SendEntry> input) {
+        List<SendEntry> entries = Batches.checkEntries(input);
+        return configs.getConfig(call, SqsNames.parseQueueUrl(input.queueUrl()))
+                .thenCompose(config -> new SendBatch(config).sendEntries(call, entries));
+    }
+
+    /** The valid entries become one native batch, which commits the messages of a group atomically and in order. */
+    private static final class SendBatch {
+        private final QueueConfig config;
+        private final EnqueueTasksRequest.Builder tasks = EnqueueTasksRequest.newBuilder();
+        private final CompletableFuture<Response> response = new CompletableFuture<>();
+        private long byteCount;
+
+        SendBatch(QueueConfig config) {
+            this.config = config;
+        }
+
+        CompletableFuture<SqsModel.BatchResult> sendEntries(SqsCall call, List<SendEntry> entries) {
+            var result = Batches.runEntries(entries, this::addEntry);
+            if (byteCount > QueueAttributes.MAX_MESSAGE_BYTES) {
+                throw new SqsException(
+                        SqsError.BATCH_REQUEST_TOO_LONG,
+                        "the messages have " + byteCount + " bytes; the limit is " + QueueAttributes.MAX_MESSAGE_BYTES);
+            }
+            if (tasks.getTasksCount() == 0) return result;
+            return call.executeRequest(Request.newBuilder().setEnqueueTasks(tasks))
+                    .thenCompose(enqueued -> {
+                        response.complete(enqueued);
+                        return result;
+                    });
+        }
+
+        private CompletableFuture<SendResult> addEntry(SendEntry entry) {
+            PendingMessage message = prepareMessage(config, entry);
+            int index = tasks.getTasksCount();
+            tasks.addTasks(message.task);
+            byteCount += message.byteCount;
+            return response.thenApply(enqueued -> {
+                EnqueueResult result = enqueued.getEnqueueTasks().getResults(index);
+                if (result.hasProblem()) throw SqsException.convertProblem(result.getProblem());
+                return message.createResult(result.getTask());
+            });
+        }
+    }
+
+    private static PendingMessage prepareMessage(QueueConfig config, SendEntry entry) {
+        String text = entry.messageBody();
+        text = requireParameter("MessageBody", text == null || text.isEmpty() ? null : text);
+        String groupId = SqsNames.checkId("MessageGroupId", requireParameter("MessageGroupId", entry.messageGroupId()));
+        if (requireNonNullElse(entry.delaySeconds(), 0) != 0) {
+            throw createInvalidParameter("a message of a FIFO queue cannot have DelaySeconds; set it on the queue");
+        }
+        byte[] body = MessageContent.checkCharacters("MessageBody", text).getBytes(UTF_8);
+        Map<String, AttributeValue> attributes = requireNonNullElse(entry.messageAttributes(), Map.of());
+        int byteCount = body.length + MessageContent.checkAttributes(attributes);
+        SqsException.checkRange("the size of the message in bytes", byteCount, 1, config.maxMessageBytes());
+
+        String deduplicationId = getDeduplicationId(config, entry, body);
+        Map<String, String> headers = new HashMap<>();
+        headers.put(MessageContent.DEDUPLICATION_ID_HEADER, deduplicationId);
+        MessageContent.writeAttributes(attributes, headers);
+        writeSystemAttributes(requireNonNullElse(entry.messageSystemAttributes(), Map.of()), headers);
+        var task = EnqueueTaskRequest.newBuilder()
+                .setQueue(config.queue())
+                .setTaskKey(UUID.randomUUID().toString())
+                .setOrderingKey(groupId)
+                .setPayload(UnsafeByteOperations.unsafeWrap(body))
+                .putAllHeaders(headers)
+                .setDelayMillis(config.delaySeconds() * 1000L)
+                .setDeduplication(Deduplication.newBuilder()
+                        // Neither ID can contain a space.
+                        .setId(config.hasMessageGroupScope() ? groupId + " " + deduplicationId : deduplicationId)
+                        .setWindowMillis(DEDUPLICATION_WINDOW.toMillis()));
+        return new PendingMessage(entry, task.build(), MessageContent.digestBody(body), byteCount);
+    }
+
+    private static String getDeduplicationId(QueueConfig config, SendEntry entry, byte[] body) {
+        if (entry.messageDeduplicationId() != null) {
+            return SqsNames.checkId("MessageDeduplicationId", entry.messageDeduplicationId());
+        }
+        if (config.hasContentBasedDeduplication()) {
+            return Hashing.sha256().hashBytes(body).toString();
+        }
+        throw createInvalidParameter(
+                "MessageDeduplicationId is required, because the queue does not have ContentBasedDeduplication");
+    }
+
+    private static void writeSystemAttributes(Map<String, AttributeValue> attributes, Map<String, String> headers) {
+        MessageContent.checkAttributes(attributes);
+        attributes.forEach((name, value) -> {
+            if (!name.equals(MessageContent.TRACE_ATTRIBUTE) || !MessageContent.STRING_TYPE.equals(value.dataType())) {
+                throw createInvalidParameter("the only message system attribute is AWSTraceHeader, a String");
+            }
+            headers.put(MessageContent.TRACE_HEADER, requireNonNull(value.stringValue()));
+        });
+    }
+}

@@ -1,0 +1,116 @@
+package io.fenceq.broker.sqs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.fenceq.broker.auth.Token;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The AWS Signature Version 4 of one request. The access key ID is a token's ID, and any region is accepted. */
+final class SignatureV4 {
+    private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+    private static final String DATE_HEADER = "x-amz-date";
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
+    private static final List<String> REQUIRED_HEADERS = List.of("host", DATE_HEADER, SqsService.TARGET_HEADER);
+    private static final DateTimeFormatter DATE_FORMAT =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+    private static final Pattern AUTHORIZATION_PATTERN = Pattern.compile(ALGORITHM
+            + " Credential=(?<id>[^/]+)/(?<scope>\\d{8}/[^/]+/sqs/aws4_request), ?"
+            + "SignedHeaders=(?<headers>[a-z0-9;_-]{1,1000}), ?Signature=(?<signature>[0-9a-f]{64})");
+
+    private final Token token;
+    private final String secret;
+    private final String scope;
+    private final String date;
+    private final String canonicalRequestPrefix;
+    private final HashCode signature;
+
+    /** Checks everything that does not need the body, so that an anonymous client cannot make the broker read one. */
+    SignatureV4(RequestHeaders headers, Function<String, @Nullable Token> findToken, Instant now) {
+        Matcher authorization = AUTHORIZATION_PATTERN.matcher(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+        if (!authorization.matches()) throw createIncomplete("the request needs a SigV4 Authorization header for sqs");
+        List<String> signedNames = Splitter.on(';').splitToList(authorization.group("headers"));
+        if (!signedNames.containsAll(REQUIRED_HEADERS)) {
+            throw createIncomplete("SignedHeaders must include " + REQUIRED_HEADERS);
+        }
+        scope = authorization.group("scope");
+        date = headers.get(DATE_HEADER, "");
+        checkDate(date, scope, now);
+        Token found = findToken.apply(authorization.group("id"));
+        if (found == null || found.signingSecret() == null) {
+            throw new SqsException(
+                    SqsError.INVALID_CLIENT_TOKEN_ID,
+                    "the access key ID is unknown, revoked or expired, or its token was not created with --sigv4");
+        }
+        token = found;
+        secret = found.signingSecret();
+        signature = HashCode.fromString(authorization.group("signature"));
+
+        // No valid request has a query, or a path that needs escapes.
+        var canonical = new StringBuilder(headers.method() + "\n" + headers.path() + "\n\n");
+        for (String name : signedNames) {
+            List<String> values =
+                    name.equals("host") ? List.of(String.valueOf(headers.authority())) : headers.getAll(name);
+            canonical.append(values.stream()
+                    .map(value -> CharMatcher.whitespace().trimAndCollapseFrom(value, ' '))
+                    .collect(Collectors.joining(",", name + ":", "\n")));
+        }
+        canonicalRequestPrefix = canonical + "\n" + authorization.group("headers") + "\n";
+    }
+
+    /** Returns the token whose secret signed the headers and {@code body}. */
+    Token verifyBody(byte[] body) {
+        String canonicalRequest = canonicalRequestPrefix + Hashing.sha256().hashBytes(body);
+        String signedText = String.join(
+                "\n",
+                ALGORITHM,
+                date,
+                scope,
+                Hashing.sha256().hashString(canonicalRequest, UTF_8).toString());
+        byte[] key = ("AWS4" + secret).getBytes(UTF_8);
+        for (String part : Splitter.on('/').split(scope)) {
+            key = Hashing.hmacSha256(key).hashString(part, UTF_8).asBytes();
+        }
+        // HashCode.equals takes constant time.
+        if (Hashing.hmacSha256(key).hashString(signedText, UTF_8).equals(signature)) return token;
+        throw new SqsException(
+                SqsError.SIGNATURE_DOES_NOT_MATCH, "the signature does not match; check the secret access key");
+    }
+
+    private static void checkDate(String date, String scope, Instant now) {
+        Instant signedAt;
+        try {
+            signedAt = DATE_FORMAT.parse(date, Instant::from);
+        } catch (DateTimeParseException e) {
+            throw createIncomplete("X-Amz-Date must have the form 20301231T235959Z");
+        }
+        if (!scope.regionMatches(0, date, 0, date.indexOf('T'))) {
+            throw createIncomplete("the date of the credential scope differs from X-Amz-Date=" + date);
+        }
+        if (Duration.between(signedAt, now).abs().compareTo(MAX_CLOCK_SKEW) > 0) {
+            throw new SqsException(
+                    SqsError.REQUEST_EXPIRED,
+                    "X-Amz-Date=" + date + " is more than " + MAX_CLOCK_SKEW.toMinutes()
+                            + " minutes from the broker's time, " + DATE_FORMAT.format(now));
+        }
+    }
+
+    private static SqsException createIncomplete(String message) {
+        return new SqsException(SqsError.INCOMPLETE_SIGNATURE, message);
+    }
+}

@@ -1,0 +1,58 @@
+package io.fenceq.broker.sqs;
+
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.Queue;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One SQS request, and its access to the native API. All its steps run on the event loop of its connection. */
+final class SqsCall {
+    private final SqsService.NativeApi api;
+    private final ServiceRequestContext context;
+    private final long startNanos = System.nanoTime();
+
+    SqsCall(SqsService.NativeApi api, ServiceRequestContext context) {
+        this.api = api;
+        this.context = context;
+    }
+
+    /** Returns the response, which may be a problem. */
+    CompletableFuture<Response> submitRequest(Request.Builder request) {
+        return api.submitRequest(context, request.build());
+    }
+
+    /** Like {@link #submitRequest}, but a problem fails the future. */
+    CompletableFuture<Response> executeRequest(Request.Builder request) {
+        return submitRequest(request).thenApply(SqsCall::checkResponse);
+    }
+
+    CompletableFuture<Queue> getQueue(String queue) {
+        return executeRequest(Request.newBuilder()
+                        .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)))
+                .thenApply(Response::getGetQueue);
+    }
+
+    long getElapsedMillis() {
+        return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    /** The URL has the scheme and authority under which the client reached this broker. */
+    String formatQueueUrl(String queue) {
+        return (context.sessionProtocol().isTls() ? "https://" : "http://")
+                + context.request().authority() + "/" + SqsNames.ACCOUNT_ID + "/" + queue;
+    }
+
+    static Response checkResponse(Response response) {
+        if (response.hasProblem()) throw SqsException.convertProblem(response.getProblem());
+        return response;
+    }
+
+    /** Completes after all of {@code futures}, with their results or one of their failures. */
+    static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

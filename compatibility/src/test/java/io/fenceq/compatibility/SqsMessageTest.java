@@ -1,0 +1,328 @@
+package io.fenceq.compatibility;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.client.FenceqClient;
+import io.fenceq.client.TaskRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.core.SdkBytes;
+import software.amazon.awssdk.services.sqs.model.BatchEntryIdsNotDistinctException;
+import software.amazon.awssdk.services.sqs.model.ChangeMessageVisibilityBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.DeleteMessageBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.MessageSystemAttributeValue;
+import software.amazon.awssdk.services.sqs.model.ReceiptHandleIsInvalidException;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchResponse;
+import software.amazon.awssdk.services.sqs.model.SendMessageResponse;
+
+class SqsMessageTest extends SqsTestBase {
+    private static final String INVALID_PARAMETER = "InvalidParameterValue";
+    private static final String LEGACY_PREFIX = "AWS.SimpleQueueService.";
+
+    @Test
+    void carriesBodyAndAttributesUnchanged() {
+        String url = createQueue("content");
+        String body = "12.50 € \"\\\t\r\n \uD83D\uDCB3";
+        Map<String, MessageAttributeValue> attributes = Map.of(
+                "order.id", createAttribute("String", "ö-1"),
+                "order.total", createAttribute("Number.float", "-1.50e3"),
+                "Raw",
+                        MessageAttributeValue.builder()
+                                .dataType("Binary")
+                                .binaryValue(SdkBytes.fromByteArray(new byte[] {0, -1}))
+                                .build());
+        var trace = MessageSystemAttributeValue.builder().dataType("String").stringValue("Root=1-a");
+        SendMessageResponse sent = sqs.sendMessage(request -> request.queueUrl(url)
+                .messageGroupId("g")
+                .messageDeduplicationId("d")
+                .messageBody(body)
+                .messageAttributes(attributes)
+                .messageSystemAttributesWithStrings(Map.of("AWSTraceHeader", trace.build())));
+
+        Message message = receiveMessage(url, body);
+        assertEquals(sent.messageId(), message.messageId());
+        assertEquals(attributes, message.messageAttributes());
+        assertEquals(sent.md5OfMessageAttributes(), message.md5OfMessageAttributes());
+        assertEquals(
+                List.of("g", "d", sent.sequenceNumber(), "1", "Root=1-a"),
+                List.of(
+                                "MessageGroupId",
+                                "MessageDeduplicationId",
+                                "SequenceNumber",
+                                "ApproximateReceiveCount",
+                                "AWSTraceHeader")
+                        .stream()
+                        .map(message.attributesAsStrings()::get)
+                        .toList());
+
+        changeVisibility(url, message, 0);
+        Message selected = sqs.receiveMessage(
+                        request -> request.queueUrl(url).waitTimeSeconds(20).messageAttributeNames("order.*"))
+                .messages()
+                .get(0);
+        assertEquals(
+                Set.of("order.id", "order.total"), selected.messageAttributes().keySet());
+        assertEquals(Map.of(), selected.attributes());
+    }
+
+    @Test
+    void carriesTheLargestMessage() {
+        String url = createQueue("largest");
+        String body = "\"".repeat(1 << 20);
+        assertError(INVALID_PARAMETER, () -> sendMessage(url, "g", "d", body + "x"));
+        sendMessage(url, "g", "d", body);
+        receiveMessage(url, body);
+    }
+
+    @Test
+    void acceptsARepeatedIdWithAnotherBodyOrGroupAndDeliversTheFirst() {
+        String url = createQueue("deduplication");
+        SendMessageResponse first = sendMessage(url, "g", "d", "first");
+        SendMessageResponse repeat = sendMessage(url, "other", "d", "repeat");
+        assertEquals(first.messageId(), repeat.messageId());
+        assertEquals(first.sequenceNumber(), repeat.sequenceNumber());
+        assertEquals(List.of("first"), drainBodies(url));
+        sendMessage(url, "g", "d", "after deletion");
+        assertEquals(List.of(), drainBodies(url));
+    }
+
+    @Test
+    void deduplicatesByContentUnlessThereIsAnId() {
+        String url = createQueue("by-content", "ContentBasedDeduplication", "true");
+        for (String body : List.of("a", "b", "a")) sendMessage(url, "g", null, body);
+        sendMessage(url, "g", "d", "a");
+        assertEquals(List.of("a", "b", "a"), drainBodies(url));
+        assertError(INVALID_PARAMETER, () -> sendMessage(createQueue("by-id"), "g", null, "a"));
+    }
+
+    @Test
+    void deduplicatesPerGroupWithMessageGroupScope() {
+        String url = createQueue("by-group", "DeduplicationScope", "messageGroup");
+        // More groups than partitions, so that some share a partition.
+        for (int index = 0; index < 40; index++) sendMessage(url, "g" + index % 20, "d", "m" + index % 20);
+        List<String> bodies = drainBodies(url);
+        assertEquals(20, bodies.size());
+        assertEquals(20, Set.copyOf(bodies).size());
+    }
+
+    @Test
+    void deliversEachGroupInBatchOrderAndReportsInvalidEntries() {
+        String url = createQueue("batch");
+        SendMessageBatchResponse sent = sendBatch(
+                url,
+                List.of(
+                        createEntry("a", "first"),
+                        createEntry("b", "nul \0"),
+                        createEntry("c", "second"),
+                        createEntry("d", "duplicate").toBuilder()
+                                .messageDeduplicationId("a")
+                                .build(),
+                        createEntry("e", "third")));
+        assertEquals(
+                List.of("a", "c", "d", "e"),
+                sent.successful().stream().map(entry -> entry.id()).toList());
+        assertEquals(
+                List.of("b InvalidMessageContents true"),
+                sent.failed().stream()
+                        .map(entry -> entry.id() + " " + entry.code() + " " + entry.senderFault())
+                        .toList());
+        assertTrue(sent.successful()
+                        .get(0)
+                        .sequenceNumber()
+                        .compareTo(sent.successful().get(1).sequenceNumber())
+                < 0);
+        assertEquals(List.of("first", "second", "third"), drainBodies(url));
+    }
+
+    @Test
+    void refusesAnInvalidBatchAsAWhole() {
+        String url = createQueue("invalid-batch");
+        String half = "x".repeat(600_000);
+        assertError(LEGACY_PREFIX + "EmptyBatchRequest", () -> sendBatch(url, List.of()));
+        assertError(LEGACY_PREFIX + "InvalidBatchEntryId", () -> sendBatch(url, List.of(createEntry("a.b", "m"))));
+        assertError(
+                LEGACY_PREFIX + "TooManyEntriesInBatchRequest",
+                () -> sendBatch(
+                        url,
+                        IntStream.range(0, 11)
+                                .mapToObj(index -> createEntry("e" + index, "m"))
+                                .toList()));
+        assertError(
+                LEGACY_PREFIX + "BatchRequestTooLong",
+                () -> sendBatch(url, List.of(createEntry("a", half), createEntry("b", half))));
+        assertInstanceOf(
+                BatchEntryIdsNotDistinctException.class,
+                assertError(
+                        LEGACY_PREFIX + "BatchEntryIdsNotDistinct",
+                        () -> sendBatch(url, List.of(createEntry("a", "m"), createEntry("a", "n")))));
+        assertEquals(List.of(), drainBodies(url));
+    }
+
+    @Test
+    void refusesInvalidMessages() {
+        String url = createQueue("invalid-message", "MaximumMessageSize", "1024");
+        assertError("MissingParameter", () -> sendMessage(url, null, "d", "m"));
+        assertError("MissingParameter", () -> sendMessage(url, "g", "d", ""));
+        assertError(INVALID_PARAMETER, () -> sendMessage(url, "a b", "d", "m"));
+        assertError(INVALID_PARAMETER, () -> sendMessage(url, "g", "d".repeat(129), "m"));
+        assertError(INVALID_PARAMETER, () -> sendMessage(url, "g", "d", "m".repeat(1025)));
+        SendMessageBatchRequestEntry valid = createEntry("a", "m");
+        for (SendMessageBatchRequestEntry.Builder invalid : List.of(
+                valid.toBuilder().delaySeconds(1),
+                valid.toBuilder().messageAttributes(Map.of("sqs:deduplicationId", createAttribute("String", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("AWS.name", createAttribute("String", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("name", createAttribute("Number", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("name", createAttribute("Binary", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("name", createAttribute("Text", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("name", createAttribute("String", "v".repeat(1024)))))) {
+            assertEquals(
+                    INVALID_PARAMETER,
+                    sendBatch(url, List.of(invalid.build())).failed().get(0).code());
+        }
+        assertEquals(List.of(), drainBodies(url));
+    }
+
+    @Test
+    void redeliversAfterTheVisibilityTimeoutAndRejectsTheOldHandle() {
+        String url = createQueue("visibility", "VisibilityTimeout", "600");
+        sendMessage(url, "g", "1", "first");
+        sendMessage(url, "g", "2", "second");
+        Message first = receiveMessage(url, "first");
+        assertEquals(List.of(), receiveMessages(url, 0));
+        changeVisibility(url, first, 1);
+        Message again = receiveMessage(url, "first");
+        assertEquals("2", again.attributesAsStrings().get("ApproximateReceiveCount"));
+        assertError(INVALID_PARAMETER, () -> deleteMessage(url, first));
+        assertError(INVALID_PARAMETER, () -> changeVisibility(url, first, 0));
+        deleteMessage(url, again);
+        deleteMessage(url, again);
+        receiveMessage(url, "second");
+    }
+
+    @Test
+    void reportsInvalidHandlesPerEntry() {
+        String url = createQueue("handles");
+        sendMessage(url, "g", "d", "m");
+        Message message = receiveMessage(url, "m");
+        assertInstanceOf(
+                ReceiptHandleIsInvalidException.class,
+                assertError("ReceiptHandleIsInvalid", () -> deleteMessage(createQueue("other"), message)));
+        var change = ChangeMessageVisibilityBatchRequestEntry.builder().receiptHandle(message.receiptHandle());
+        var changed = sqs.changeMessageVisibilityBatch(request -> request.queueUrl(url)
+                .entries(
+                        change.id("valid").visibilityTimeout(600).build(),
+                        change.id("invalid").visibilityTimeout(43_201).build()));
+        assertEquals("valid", changed.successful().get(0).id());
+        assertEquals(INVALID_PARAMETER, changed.failed().get(0).code());
+        var deletion = DeleteMessageBatchRequestEntry.builder();
+        var deleted = sqs.deleteMessageBatch(request -> request.queueUrl(url)
+                .entries(
+                        deletion.id("invalid").receiptHandle("handles.fifo:x").build(),
+                        deletion.id("valid")
+                                .receiptHandle(message.receiptHandle())
+                                .build()));
+        assertEquals("valid", deleted.successful().get(0).id());
+        assertEquals("ReceiptHandleIsInvalid", deleted.failed().get(0).code());
+        assertEquals("0", getAttributes(url).get("ApproximateNumberOfMessagesNotVisible"));
+    }
+
+    @Test
+    void endsALongPollWhenTheQueuesDelayHasPassed() throws Exception {
+        String url = createQueue("delay", "DelaySeconds", "1", "ReceiveMessageWaitTimeSeconds", "20");
+        var receive = CompletableFuture.supplyAsync(() -> sqs.receiveMessage(request -> request.queueUrl(url)));
+        long startNanos = System.nanoTime();
+        sendMessage(url, "g", "d", "m");
+        assertEquals("m", receive.get().messages().get(0).body());
+        assertTrue(System.nanoTime() - startNanos >= 1_000_000_000L);
+    }
+
+    @Test
+    void repeatsAReceiveByItsAttemptIdUntilItsMessagesAreDeleted() {
+        String url = createQueue("attempt", "VisibilityTimeout", "600");
+        sendMessage(url, "g", "1", "first");
+        sendMessage(url, "g", "2", "second");
+        Message first = receiveWithAttemptId(url);
+        assertEquals(first, receiveWithAttemptId(url));
+        deleteMessage(url, first);
+        assertEquals("second", receiveWithAttemptId(url).body());
+    }
+
+    @Test
+    void acceptsOnlyTheLatestHandleAfterATakeover() throws Exception {
+        String url = createQueue("takeover", "VisibilityTimeout", "600");
+        sendMessage(url, "g", "1", "deleted");
+        Message superseded = receiveMessage(url, "deleted");
+        changeVisibility(url, superseded, 0);
+        Message latest = receiveMessage(url, "deleted");
+        sendMessage(url, "h", "2", "released");
+        Message released = receiveMessage(url, "released");
+
+        sqs.close();
+        cluster.replaceBroker();
+        sqs = createClient();
+        assertError(INVALID_PARAMETER, () -> deleteMessage(url, superseded));
+        changeVisibility(url, latest, 700);
+        deleteMessage(url, latest);
+        changeVisibility(url, released, 0);
+        sendMessage(url, "g", "1", "duplicate");
+        assertEquals(List.of("released"), drainBodies(url));
+        assertEquals("0", getAttributes(url).get("ApproximateNumberOfMessagesNotVisible"));
+    }
+
+    @Test
+    void receivesTasksOfNativeProducers() {
+        String url = createQueue("native");
+        try (var client = FenceqClient.connect(cluster.getAddress())) {
+            client.enqueueTask(
+                    "native.fifo", TaskRequest.of("binary", new byte[] {-1}).withHeader("name", "value"));
+            Message binary = receiveMessage(url, "/w==");
+            assertEquals(
+                    Map.of(
+                            "fenceq.bodyEncoding", createAttribute("String", "base64"),
+                            "name", createAttribute("String", "value")),
+                    binary.messageAttributes());
+            client.enqueueTask("native.fifo", TaskRequest.of("text", "m"));
+            assertNotEquals(
+                    UUID.fromString(binary.messageId()),
+                    UUID.fromString(receiveMessage(url, "m").messageId()));
+
+            String messageId = sendMessage(url, "g", "d", "m").messageId();
+            assertEquals("g", client.getTask("native.fifo", messageId, "g").getOrderingKey());
+        }
+    }
+
+    private Message receiveWithAttemptId(String url) {
+        return sqs.receiveMessage(
+                        request -> request.queueUrl(url).waitTimeSeconds(20).receiveRequestAttemptId("a"))
+                .messages()
+                .get(0);
+    }
+
+    private SendMessageBatchResponse sendBatch(String url, List<SendMessageBatchRequestEntry> entries) {
+        return sqs.sendMessageBatch(request -> request.queueUrl(url).entries(entries));
+    }
+
+    private static SendMessageBatchRequestEntry createEntry(String id, String body) {
+        return SendMessageBatchRequestEntry.builder()
+                .id(id)
+                .messageDeduplicationId(id)
+                .messageGroupId("g")
+                .messageBody(body)
+                .build();
+    }
+
+    private static MessageAttributeValue createAttribute(String type, String value) {
+        return MessageAttributeValue.builder().dataType(type).stringValue(value).build();
+    }
+}

@@ -1,0 +1,212 @@
+package io.fenceq.compatibility;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.QueueDoesNotExistException;
+import software.amazon.awssdk.services.sqs.model.QueueNameExistsException;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
+
+class SqsQueueTest extends SqsTestBase {
+    private static final String NO_QUEUE = "AWS.SimpleQueueService.NonExistentQueue";
+    private static final String UNSUPPORTED = "AWS.SimpleQueueService.UnsupportedOperation";
+
+    @Test
+    void confirmsAnExistingQueueUnlessAGivenAttributeDiffers() {
+        String url = createQueue("created", "VisibilityTimeout", "45", "DeduplicationScope", "messageGroup");
+        assertEquals(url, createQueue("created"));
+        assertEquals(url, createQueue("created", "VisibilityTimeout", "45", "DelaySeconds", "0"));
+        assertEquals(
+                url,
+                sqs.getQueueUrl(request -> request.queueName("created.fifo")).queueUrl());
+        assertError("QueueAlreadyExists", () -> createQueue("created", "DelaySeconds", "1"));
+        assertInstanceOf(
+                QueueNameExistsException.class,
+                assertError("QueueAlreadyExists", () -> createQueue("created", "VisibilityTimeout", "46")));
+        assertInstanceOf(
+                QueueDoesNotExistException.class,
+                assertError(NO_QUEUE, () -> sqs.getQueueUrl(request -> request.queueName("absent.fifo"))));
+    }
+
+    @Test
+    void appliesChangedAttributesAndTags() {
+        String url = sqs.createQueue(request -> request.queueName("changed.fifo")
+                        .attributesWithStrings(Map.of("FifoQueue", "true"))
+                        .tags(Map.of("team", "payments", "tier", "1")))
+                .queueUrl();
+        setAttributes(url, Map.of("ContentBasedDeduplication", "true", "VisibilityTimeout", "0"));
+        sqs.tagQueue(request -> request.queueUrl(url).tags(Map.of("tier", "2")));
+        sqs.untagQueue(request -> request.queueUrl(url).tagKeys("team"));
+        sendMessage(url, "g", null, "m");
+
+        assertEquals(
+                Map.of("tier", "2"),
+                sqs.listQueueTags(request -> request.queueUrl(url)).tags());
+        assertEquals(
+                Map.of("VisibilityTimeout", "0", "ApproximateNumberOfMessages", "1"),
+                sqs.getQueueAttributes(request -> request.queueUrl(url)
+                                .attributeNamesWithStrings(
+                                        "VisibilityTimeout", "ApproximateNumberOfMessages", "Policy"))
+                        .attributesAsStrings());
+        receiveMessage(url, "m");
+        receiveMessage(url, "m");
+    }
+
+    @Test
+    void refusesWhatItCannotHonor() {
+        String url = createQueue("refusing", "DeduplicationScope", "messageGroup");
+        assertError(UNSUPPORTED, () -> sqs.createQueue(request -> request.queueName("standard")));
+        assertError(UNSUPPORTED, () -> createQueue("encrypted", "KmsMasterKeyId", "alias/key"));
+        assertError(UNSUPPORTED, () -> setAttributes(url, Map.of("SqsManagedSseEnabled", "true")));
+        assertError(UNSUPPORTED, () -> setAttributes(url, Map.of("Policy", "{}")));
+        assertError(UNSUPPORTED, () -> setAttributes(url, Map.of("DeduplicationScope", "queue")));
+        assertError(UNSUPPORTED, () -> sqs.startMessageMoveTask(request -> request.sourceArn("arn")));
+        assertError("InvalidAttributeName", () -> setAttributes(url, Map.of("QueueArn", "arn")));
+        assertError("InvalidAttributeValue", () -> setAttributes(url, Map.of("DelaySeconds", "901")));
+        assertError("InvalidAttributeValue", () -> setAttributes(url, Map.of("RedrivePolicy", "{}")));
+        assertError("InvalidParameterValue", () -> setAttributes(url, Map.of("RedrivePolicy", formatPolicy("absent"))));
+        assertError(
+                "InvalidParameterValue", () -> setAttributes(url, Map.of("RedrivePolicy", formatPolicy("refusing"))));
+        assertError("InvalidParameterValue", () -> createQueue("a.b"));
+    }
+
+    @Test
+    void listsOnlyFifoQueuesInPages() throws Exception {
+        List<String> urls = IntStream.range(0, 5)
+                .mapToObj(index -> createQueue("listed-" + index))
+                .toList();
+        assertEquals(
+                200,
+                cluster.sendRequest("PUT", "/v1/queues/listed-2", "{\"orderingGroup\": \"g\"}")
+                        .statusCode());
+        assertEquals(
+                List.of(urls.subList(0, 2), urls.subList(2, 4), urls.subList(4, 5)),
+                sqs
+                        .listQueuesPaginator(
+                                request -> request.queueNamePrefix("listed-").maxResults(2))
+                        .stream()
+                        .map(page -> page.queueUrls())
+                        .toList());
+    }
+
+    @Test
+    void purgesWaitingAndInFlightMessagesButNoLaterOne() {
+        String url = createQueue("purged", "DeduplicationScope", "messageGroup");
+        for (int batch = 0; batch < 120; batch++) {
+            var entries = IntStream.range(10 * batch, 10 * batch + 10)
+                    .mapToObj(index -> SendMessageBatchRequestEntry.builder()
+                            .id("e" + index)
+                            .messageDeduplicationId("d" + index)
+                            .messageGroupId("g" + index % 20)
+                            .messageBody("m")
+                            .build())
+                    .toList();
+            sqs.sendMessageBatch(request -> request.queueUrl(url).entries(entries));
+        }
+        assertFalse(receiveMessages(url, 20).isEmpty());
+        sqs.purgeQueue(request -> request.queueUrl(url));
+        assertEquals("0", getAttributes(url).get("ApproximateNumberOfMessagesNotVisible"));
+        sendMessage(url, "g0", "later", "later");
+        assertEquals(List.of("later"), drainBodies(url));
+    }
+
+    @Test
+    void deletesAQueueWithMessagesAndForgetsItsDeduplicationIds() {
+        String url = createQueue("deleted");
+        sendMessage(url, "g", "d", "old");
+        receiveMessage(url, "old");
+        sqs.deleteQueue(request -> request.queueUrl(url));
+        assertError(NO_QUEUE, () -> sendMessage(url, "g", "d", "m"));
+        assertError(NO_QUEUE, () -> receiveMessages(url, 0));
+        createQueue("deleted");
+        sendMessage(url, "g", "d", "new");
+        assertEquals(List.of("new"), drainBodies(url));
+    }
+
+    @Test
+    void movesAMessageToItsDeadLetterQueueEachTimeItIsExhausted() {
+        String target = createQueue("target");
+        String source = createQueue("source", "RedrivePolicy", formatPolicy("target"));
+        setAttributes(target, Map.of("RedrivePolicy", formatPolicy("source")));
+        assertEquals(
+                List.of(source),
+                sqs.listDeadLetterSourceQueues(request -> request.queueUrl(target))
+                        .queueUrls());
+        String messageId = sendMessage(source, "g", "1", "poison").messageId();
+        sendMessage(source, "g", "2", "successor");
+
+        exhaustMessage(source);
+        deleteMessage(source, receiveMessage(source, "successor"));
+        Message deadLetter = exhaustMessage(target);
+        assertEquals(messageId, deadLetter.messageId());
+        assertTrue(
+                deadLetter.attributesAsStrings().get("DeadLetterQueueSourceArn").endsWith(":source.fifo"));
+
+        // A second move to the same target must not be taken for a repeat of the first.
+        assertEquals(List.of(), receiveMessages(target, 0));
+        exhaustMessage(source);
+        assertEquals(List.of(), receiveMessages(source, 0));
+        assertEquals(List.of("poison"), drainBodies(target));
+    }
+
+    @Test
+    void keepsDeliveringAMessageWhoseDeadLetterQueueWasDeleted() {
+        String target = createQueue("removed");
+        String source = createQueue("orphan", "RedrivePolicy", formatPolicy("removed"));
+        sqs.deleteQueue(request -> request.queueUrl(target));
+        sendMessage(source, "g", "d", "poison");
+        exhaustMessage(source);
+        receiveMessage(source, "poison");
+    }
+
+    @Test
+    void answersMalformedRequestsWithSqsErrors() throws Exception {
+        String url = "\"QueueUrl\": \"" + createQueue("malformed", "ContentBasedDeduplication", "true") + "\"";
+        String message = "{" + url + ", \"MessageGroupId\": \"g\", \"MessageBody\": ";
+        assertRawError("SendMessage", message + "\"\\ud800\"}", "InvalidMessageContents");
+        assertRawError("SendMessage", message + "\"m\", \"Priority\": 1}", "Priority\\\" is not supported");
+        assertRawError("SendMessage", message + "\"m\", \"MessageAttributes\": {\"a\": null}}", "is malformed");
+        assertRawError("SendMessage", message + "[]}", "MessageBody\\\" is malformed");
+        assertRawError("SendMessage", message + "\"" + "m".repeat(8 << 20) + "\"}", "InvalidParameterValue");
+        assertRawError("SendMessageBatch", "{" + url + ", \"Entries\": [null]}", "is malformed");
+        assertRawError("SendMessageBatch", "{\"Entries\": [" + "{},".repeat(9999) + "{}]}", "too many elements");
+        assertRawError("ReceiveMessage", "{" + url + ", \"MaxNumberOfMessages\": 11}", "must be 1 to 10");
+        assertRawError("ReceiveMessage", "{}", "QueueUrl");
+        for (String body : List.of("", "null", "[]", "{} {}")) assertRawError("ListQueues", body, "one JSON object");
+        assertRawError("Publish", "{}", "InvalidAction");
+
+        var queryResponse = cluster.sendRequest("POST", "/000000000000/malformed.fifo", "Action=ReceiveMessage");
+        assertEquals(400, queryResponse.statusCode());
+        assertTrue(queryResponse.body().contains("<Code>" + UNSUPPORTED + "</Code>"), queryResponse.body());
+    }
+
+    private void assertRawError(String action, String body, String expectedText) throws Exception {
+        var response = cluster.sendRequest("POST", "/", body, "X-Amz-Target", "AmazonSQS." + action);
+        assertEquals(400, response.statusCode(), response.body());
+        assertTrue(response.body().contains(expectedText), response.body());
+    }
+
+    /** Receives the message as often as {@link #formatPolicy} allows. */
+    private Message exhaustMessage(String url) {
+        changeVisibility(url, receiveMessage(url, "poison"), 0);
+        Message message = receiveMessage(url, "poison");
+        changeVisibility(url, message, 0);
+        return message;
+    }
+
+    private void setAttributes(String url, Map<String, String> attributes) {
+        sqs.setQueueAttributes(request -> request.queueUrl(url).attributesWithStrings(attributes));
+    }
+
+    private static String formatPolicy(String targetStem) {
+        return "{\"maxReceiveCount\": \"2\", \"deadLetterTargetArn\": \"arn:aws:sqs:eu-west-1:1:" + targetStem
+                + ".fifo\"}";
+    }
+}

@@ -8,5 +8,8 @@
   <logger name="io.fenceq.client" level="ERROR"/>
   <!-- The Raft library warns several times a second about a replica that is down; fenceq logs that once. -->
   <logger name="com.alipay.sofa.jraft" level="ERROR"/>
+  <logger name="io.fenceq.audit" level="INFO"/>
+  <!-- It would write a stack trace for each connection that does not speak TLS, which anyone can open. -->
+  <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
   <root level="WARN"><appender-ref ref="STDERR"/></root>
 </configuration>

@@ -235,7 +235,7 @@ final class JsonReader {
         return switch (json.currentToken()) {
             case START_OBJECT -> "an object";
             case START_ARRAY -> "an array";
-            case VALUE_STRING -> quoteText(json.getText());
+            case VALUE_STRING -> "a string"; // It may be a misplaced payload.
             default -> json.getText();
         };
     }

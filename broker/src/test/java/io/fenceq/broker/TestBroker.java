@@ -43,9 +43,18 @@ final class TestBroker implements AutoCloseable {
 
     TestBroker(String name, long bufferBudgetBytes, Function<EventLoop, CompletableFuture<Store>> storeConnector)
             throws IOException {
+        this(name, bufferBudgetBytes, BrokerSecurity.NONE, storeConnector);
+    }
+
+    TestBroker(
+            String name,
+            long bufferBudgetBytes,
+            BrokerSecurity security,
+            Function<EventLoop, CompletableFuture<Store>> storeConnector)
+            throws IOException {
         broker = Broker.start(
                 new BrokerConfig(name, "127.0.0.1:0", "127.0.0.1:0", null, 2, bufferBudgetBytes),
-                BrokerSecurity.NONE,
+                security,
                 storeConnector,
                 fatalError::set);
     }

@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
         name = "broker",
         description = "Run one broker in the foreground. SIGTERM hands its shards over and stops it.",
         showDefaultValues = true,
+        preprocessor = NodeSettings.class,
         sortOptions = false)
 final class BrokerCommand implements Callable<Integer> {
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "Unique among the brokers.")
@@ -62,7 +63,8 @@ final class BrokerCommand implements Callable<Integer> {
 
     @Option(
             names = "--allowed-host",
-            split = ",",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
             paramLabel = "HOST",
             description = "Further DNS names under which clients reach this broker, such as a load balancer's.")
     List<String> allowedHosts = new ArrayList<>();
@@ -72,6 +74,9 @@ final class BrokerCommand implements Callable<Integer> {
 
     @Mixin
     StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
+
+    @Mixin
+    NodeLogging logging = new NodeLogging();
 
     @Mixin
     NodeRunner runner = new NodeRunner();
@@ -86,6 +91,7 @@ final class BrokerCommand implements Callable<Integer> {
                 advertisedHost,
                 clientThreadCount,
                 BrokerConfig.getDefaultBufferBudgetBytes());
+        logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();
         return runner.runNode(onFatalError -> Broker.start(
                 config, security, eventLoop -> location.connect(eventLoop, security.transport(), name), onFatalError));

@@ -68,7 +68,7 @@ public final class FenceqCommand {
     private static int reportUsageError(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
         command.getErr().println(ERROR_PREFIX + exception.getMessage());
-        command.usage(command.getErr());
+        if (!(exception instanceof NodeSettings.InvalidSettingException)) command.usage(command.getErr());
         return CommandLine.ExitCode.USAGE;
     }
 }

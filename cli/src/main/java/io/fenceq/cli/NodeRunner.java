@@ -18,6 +18,16 @@ final class NodeRunner {
         AutoCloseable startNode(Consumer<Throwable> onFatalError) throws IOException;
     }
 
+    /** Read by {@link NodeSettings}, before the arguments are parsed. */
+    @Option(
+            names = NodeSettings.CONFIG_OPTION,
+            paramLabel = "FILE",
+            description =
+                    "YAML, with these options as keys. Variables such as FENCEQ_BROKER_NAME and FENCEQ_STORE_DATA_DIR"
+                            + " override it, and options override both.")
+    @Nullable
+    Path configFile;
+
     @Option(names = "--pid-file", paramLabel = "FILE", description = "Hold the process ID in FILE while running.")
     @Nullable
     Path pidFile;

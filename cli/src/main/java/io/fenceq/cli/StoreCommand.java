@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
         name = "store",
         description = "Run one store node in the foreground. SIGTERM stops it gracefully.",
         showDefaultValues = true,
+        preprocessor = NodeSettings.class,
         sortOptions = false,
         subcommands = {StoreCommand.InitCommand.class, StoreCommand.ReplicasCommand.class, StoreVerifyCommand.class})
 final class StoreCommand implements Callable<Integer> {
@@ -38,7 +39,8 @@ final class StoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--nodes",
-            split = ",",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
             paramLabel = "NAME=HOST:PORT",
             description = "Required. All nodes of the replica set, including this one.")
     @Nullable
@@ -82,11 +84,15 @@ final class StoreCommand implements Callable<Integer> {
     ListenPolicy listenPolicy = new ListenPolicy();
 
     @Mixin
+    NodeLogging logging = new NodeLogging();
+
+    @Mixin
     NodeRunner runner = new NodeRunner();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoreNodeOptions options = createNodeOptions();
+        logging.configureLogging(options.nodeName());
         TransportSecurity security = tls.loadSecurity();
         if (!security.usesTls()) {
             listenPolicy.checkUnprotectedAddress(options.listenAddress(), NodeTlsOptions.OPTION_NAMES);

@@ -26,7 +26,7 @@ record StoreLocation(List<String> nodeAddresses, @Nullable DatabaseUrl database,
     static StoreLocation parse(String value, WriteTimeouts timeouts) {
         if (DatabaseUrl.isUrl(value)) return new StoreLocation(List.of(), DatabaseUrl.parse(value), timeouts);
         checkArgument(timeouts.rate() == 0, "give --store-timeout-rate to the store nodes, not to the broker");
-        List<String> addresses = Splitter.on(',').splitToList(value);
+        List<String> addresses = Splitter.on(',').trimResults().splitToList(value);
         addresses.forEach(Addresses::parseAddress);
         return new StoreLocation(addresses, null, timeouts);
     }

@@ -34,6 +34,7 @@ final class SingleBroker implements Clock {
     private ArrayDeque<Runnable> storeCallbacks;
     private Store store;
     private BrokerCore core;
+    private Principal principal = Principal.ANONYMOUS;
     private long nowNanos;
     private long wallOffsetMillis;
 
@@ -80,6 +81,11 @@ final class SingleBroker implements Clock {
         runUntil(() -> nowNanos >= endNanos, endNanos);
     }
 
+    /** Sets who makes the further requests. */
+    void setPrincipal(Principal newPrincipal) {
+        principal = newPrincipal;
+    }
+
     List<Response> submit(String request) {
         try {
             return submit(TextFormat.parse(request, Request.class));
@@ -90,7 +96,7 @@ final class SingleBroker implements Clock {
 
     List<Response> submit(Request request) {
         List<Response> responses = new ArrayList<>();
-        core.submit(Principal.ANONYMOUS, request, responses::add);
+        core.submit(principal, request, responses::add);
         return responses;
     }
 

@@ -13,9 +13,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /** Serves the requests of tools, and of clients that do not know the cluster ID yet. */
 record AdminHandler(StoreHost host, List<GroupReplica> groups) {
+    private static final Logger AUDIT_LOG = LoggerFactory.getLogger("io.fenceq.audit");
+
     /** @throws IllegalArgumentException if the request is invalid */
     void handleRequest(Connection connection, byte type, long requestId, ByteBuf body) {
         switch (type) {
@@ -29,18 +35,24 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                                 : Messages.encodeRetry(requestId, "the store is not initialized"));
             case Messages.INITIALIZE_CLUSTER -> {
                 if (!host.isInitialized()) host.initializeCluster();
+                if (host.isInitialized())
+                    startAuditRecord(connection, "initializeCluster", null).log("Operator action");
                 connection.send(
                         host.isInitialized()
                                 ? startResult(requestId)
                                 : Messages.encodeRetry(
                                         requestId, "initialization needs every store node running and empty"));
             }
-            case Messages.CHANGE_REPLICAS ->
-                replyWhenDone(
-                        connection,
-                        requestId,
-                        host.changeReplicas(Set.copyOf(Lists.readStrings(body)), Set.copyOf(Lists.readStrings(body))),
-                        (result, output) -> {});
+            case Messages.CHANGE_REPLICAS -> {
+                Set<String> addedNames = Set.copyOf(Lists.readStrings(body));
+                Set<String> removedNames = Set.copyOf(Lists.readStrings(body));
+                var change = host.changeReplicas(addedNames, removedNames)
+                        .whenComplete((result, failure) -> startAuditRecord(connection, "changeReplicas", failure)
+                                .addKeyValue("added", addedNames)
+                                .addKeyValue("removed", removedNames)
+                                .log("Operator action"));
+                replyWhenDone(connection, requestId, change, (result, output) -> {});
+            }
             case Messages.COMPARE_CHECKSUMS ->
                 replyWhenDone(
                         connection,
@@ -49,6 +61,15 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                         AdminHandler::encodeChecksums);
             default -> throw new IllegalArgumentException("unknown request type " + type);
         }
+    }
+
+    private static LoggingEventBuilder startAuditRecord(
+            Connection connection, String operation, @Nullable Throwable failure) {
+        return AUDIT_LOG
+                .atInfo()
+                .addKeyValue("operation", operation)
+                .addKeyValue("actor", connection.getPeerIdentity())
+                .addKeyValue("outcome", failure == null ? "OK" : "FAILED");
     }
 
     private NodeStatus getStatus() {

@@ -4,6 +4,7 @@ import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
@@ -39,6 +40,11 @@ final class CoreStore implements Store {
     @Override
     public boolean isSpaceLow(int group) {
         return store.isSpaceLow(group);
+    }
+
+    @Override
+    public List<ReplicaStatus> getReplicaStatuses() {
+        return store.getReplicaStatuses();
     }
 
     @Override

@@ -26,6 +26,8 @@ record HttpRoute(HttpMethod method, List<String> segments, Operation operation) 
             create(POST, "/v1/queues/{queue}/repair", OperationCase.REPAIR_TASKS),
             create(GET, "/v1/queues/{queue}/keys/{orderingKey}", OperationCase.GET_ORDERING_KEY),
             create(PATCH, "/v1/queues/{queue}/keys/{orderingKey}", OperationCase.UPDATE_ORDERING_KEY),
+            create(GET, "/v1/search", OperationCase.SEARCH_TASKS),
+            create(GET, "/v1/cluster", OperationCase.GET_CLUSTER),
             create(POST, "/v1/tasks", OperationCase.ENQUEUE_TASKS),
             create(POST, "/v1/leases", OperationCase.LEASE_TASKS),
             create(POST, "/v1/leases/complete", OperationCase.COMPLETE_TASK),

@@ -6,17 +6,21 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.membership.Membership;
+import io.fenceq.core.monitoring.Replicas;
 import io.fenceq.core.owner.Owner;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.StoreReplica;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -29,6 +33,7 @@ import java.util.random.RandomGenerator;
  */
 public final class BrokerCore {
     private final Context context;
+    private final Store store;
     private final StorePipelines pipelines;
     private final Membership membership;
     private final Owner owner;
@@ -39,12 +44,14 @@ public final class BrokerCore {
     public BrokerCore(
             Member self, BrokerOptions options, Clock clock, RandomGenerator random, Store store, PeerConnector peers) {
         context = new Context(self.name(), store.getLayout(), options, clock, random);
+        this.store = store;
         pipelines = new StorePipelines(context, store);
         membership = new Membership(context, store, self);
         owner = new Owner(context, pipelines, membership);
         gateway = new Gateway(
                 context,
                 membership,
+                this::getReplicas,
                 (member, listener) -> member.incarnation() == self.incarnation()
                         ? loopback.connect(listener, link -> owner.acceptGateway(link, sessionId -> {}))
                         : peers.connect(member, listener));
@@ -108,6 +115,15 @@ public final class BrokerCore {
                 owner.getAssignedShardCount(),
                 owner.getOwnedShardCount(),
                 membership.isActive() && owner.isSettled());
+    }
+
+    /** Passes on the backlog of this broker's shards, possibly before returning. */
+    public void surveyBacklog(Consumer<Backlog> callback) {
+        owner.surveyBacklog(callback);
+    }
+
+    public List<StoreReplica> getReplicas() {
+        return Replicas.describeReplicas(store.getReplicaStatuses());
     }
 
     public CoreMetrics getMetrics() {

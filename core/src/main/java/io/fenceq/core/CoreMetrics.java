@@ -1,8 +1,9 @@
 package io.fenceq.core;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Counters that the core thread writes and any thread reads. */
+/** Counters that the core thread writes and any thread reads, and latency histograms. */
 public final class CoreMetrics {
     public enum Counter {
         ENQUEUED_TASKS("fenceq_enqueued_tasks_total", "Tasks created."),
@@ -39,11 +40,48 @@ public final class CoreMetrics {
         }
     }
 
+    public enum Latency {
+        DISPATCH("fenceq_dispatch_latency_seconds", "Time from a task becoming ready to its committed hand-out."),
+        ENQUEUE("fenceq_enqueue_latency_seconds", "Time from the arrival of an enqueue request to its response."),
+        COMPLETION("fenceq_completion_latency_seconds", "Time from the arrival of a completion to its response."),
+        STORE_WRITE("fenceq_store_write_latency_seconds", "Duration of write requests that the store answered."),
+        STORE_READ("fenceq_store_read_latency_seconds", "Duration of read requests that the store answered.");
+
+        private final String metricName;
+        private final String help;
+
+        Latency(String metricName, String help) {
+            this.metricName = metricName;
+            this.help = help;
+        }
+
+        public String getMetricName() {
+            return metricName;
+        }
+
+        public String getHelp() {
+            return help;
+        }
+    }
+
+    private final LatencyHistogram[] histograms = Arrays.stream(Latency.values())
+            .map(latency -> new LatencyHistogram())
+            .toArray(LatencyHistogram[]::new);
     private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
 
     @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
     public long get(Counter counter) {
         return values.get(counter.ordinal());
+    }
+
+    /** Core thread only. */
+    @SuppressWarnings("EnumOrdinal")
+    public LatencyHistogram getHistogram(Latency latency) {
+        return histograms[latency.ordinal()];
+    }
+
+    public void recordLatency(Latency latency, long nanos) {
+        getHistogram(latency).recordNanos(nanos);
     }
 
     @SuppressWarnings("EnumOrdinal")

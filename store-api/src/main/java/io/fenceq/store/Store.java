@@ -34,6 +34,11 @@ public interface Store extends AutoCloseable {
     /** Returns whether {@code group} last reported a nearly full disk. It still accepts writes. */
     boolean isSpaceLow(int group);
 
+    /** Returns what each replica last reported, for monitoring. A store that does not report its replicas has none. */
+    default List<ReplicaStatus> getReplicaStatuses() {
+        return List.of();
+    }
+
     /**
      * Adds, updates or refreshes {@code member}, which replaces any other incarnation of its name. The member is removed
      * when its connection closes or its heartbeats stop. Calls {@code callback} at most once, with a view that was

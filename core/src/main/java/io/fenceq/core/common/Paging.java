@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 
 /** The page sizes and page tokens of task listings. */
 public final class Paging {
+    public static final int MAX_SEARCH_MATCHES = 100;
     public static final int DEFAULT_PAGE_SIZE = 100;
     public static final int MAX_PAGE_SIZE = 1_000;
 

@@ -2,6 +2,7 @@ package io.fenceq.core.gateway;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.PeerConnector;
 import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Permissions;
@@ -18,10 +19,12 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.StoreReplica;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The gateway role of a broker: it validates and admits its clients' requests, and takes them to their owners. */
 public final class Gateway {
@@ -36,13 +39,14 @@ public final class Gateway {
     private final QueueRequests queueRequests;
     private final TaskRequests taskRequests;
     private final TaskListings taskListings;
+    private final ClusterRequests clusterRequests;
     private final Polls polls;
     private final Set<ClientStream> streams = new LinkedHashSet<>();
     private final Timers.Timer streamTimer;
     private AuditListener auditListener = (principal, request, response) -> {};
     private boolean isDraining;
 
-    public Gateway(Context context, Membership membership, PeerConnector peers) {
+    public Gateway(Context context, Membership membership, Supplier<List<StoreReplica>> replicas, PeerConnector peers) {
         this.context = context;
         outbox = new FrameWriter.Outbox(context);
         admission = new Admission(
@@ -53,6 +57,7 @@ public final class Gateway {
         queueRequests = new QueueRequests(pools.router, directory);
         taskRequests = new TaskRequests(pools.router, directory, validator);
         taskListings = new TaskListings(directory, taskRequests);
+        clusterRequests = new ClusterRequests(pools.router, replicas);
         polls = new Polls(pools, directory, taskRequests);
         streamTimer = context.timers.create(this::checkStreams);
     }
@@ -83,7 +88,9 @@ public final class Gateway {
             return () -> {};
         }
         admission.add(request);
+        long startNanos = context.getNanos();
         Consumer<Response> admittedCallback = response -> {
+            recordLatency(request, startNanos);
             admission.remove(request);
             callback.accept(response);
         };
@@ -155,8 +162,19 @@ public final class Gateway {
             case UPDATE_QUEUE -> queueRequests.updateQueue(call, request);
             case DELETE_QUEUE -> queueRequests.deleteQueue(call, request);
             case LIST_QUEUES -> queueRequests.listQueues(call, request);
+            case SEARCH_TASKS -> new TaskSearch(pools.router, call, request).start();
+            case GET_CLUSTER -> clusterRequests.getCluster(call, request.getGetCluster());
             case LEASE_TASKS, OPERATION_NOT_SET ->
                 throw new IllegalStateException("operation=" + request.getOperationCase());
+        }
+    }
+
+    private void recordLatency(Request request, long startNanos) {
+        switch (request.getOperationCase()) {
+            case ENQUEUE_TASK, ENQUEUE_TASKS ->
+                context.metrics.recordLatency(Latency.ENQUEUE, context.getNanos() - startNanos);
+            case COMPLETE_TASK -> context.metrics.recordLatency(Latency.COMPLETION, context.getNanos() - startNanos);
+            default -> {}
         }
     }
 

@@ -9,6 +9,7 @@ import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.Selectors;
+import io.fenceq.core.monitoring.ActivityHistory;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -154,6 +155,18 @@ final class RequestValidator {
                 if (!listing.getPageToken().isEmpty()) checkName("pageToken", listing.getPageToken());
                 checkPageSize(listing.hasPageSize(), listing.getPageSize());
             }
+            case SEARCH_TASKS -> {
+                var search = checkKnownFields(request.getSearchTasks());
+                checkKey("text", search.getText());
+                if (!search.getPrefix().isEmpty()) checkName("prefix", search.getPrefix());
+            }
+            case GET_CLUSTER ->
+                checkRange(
+                        "historySeconds",
+                        Integer.toUnsignedLong(
+                                checkKnownFields(request.getGetCluster()).getHistorySeconds()),
+                        0,
+                        ActivityHistory.MAX_SECONDS);
             case GET_TASK -> {
                 var query = checkKnownFields(request.getGetTask());
                 checkTaskKeys(query.getQueue(), query.getTaskKey(), query.hasOrderingKey(), query.getOrderingKey());

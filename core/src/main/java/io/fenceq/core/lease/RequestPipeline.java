@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import java.util.ArrayDeque;
@@ -41,7 +42,8 @@ final class RequestPipeline<O, R> {
             int maxRequestBytes,
             int backlogWindowFactor,
             Counter requestCounter,
-            Counter timeoutCounter) {}
+            Counter timeoutCounter,
+            Latency latency) {}
 
     /** A shard with operations to send. They are collected when a request leaves, so they batch until then. */
     abstract static class Source<O, R> {
@@ -157,6 +159,7 @@ final class RequestPipeline<O, R> {
 
     private void recordSuccess(Request<O, R> request) {
         long latencyNanos = context.getNanos() - request.sentNanos;
+        context.metrics.recordLatency(kind.latency(), latencyNanos);
         // Equal steps up and down converge on the median. A larger step follows a sudden slowdown.
         medianNanos *= latencyNanos > 16 * medianNanos ? 1.25 : latencyNanos > medianNanos ? 1.05 : 1 / 1.05;
         medianNanos = Math.max(medianNanos, kind.minDeadlineNanos() / 8.0);

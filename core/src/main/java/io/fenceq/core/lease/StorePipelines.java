@@ -3,6 +3,7 @@ package io.fenceq.core.lease;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.CoreMetrics.Counter;
+import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.common.Context;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -45,7 +46,8 @@ public final class StorePipelines {
                             Integer.MAX_VALUE,
                             1,
                             Counter.STORE_WRITES,
-                            Counter.STORE_WRITE_TIMEOUTS)));
+                            Counter.STORE_WRITE_TIMEOUTS,
+                            Latency.STORE_WRITE)));
             reads.add(new RequestPipeline<>(
                     context,
                     (operations, callback) -> store.read(group, operations, callback),
@@ -56,7 +58,8 @@ public final class StorePipelines {
                             MAX_READ_REQUEST_BYTES,
                             READ_BACKLOG_WINDOW_FACTOR,
                             Counter.STORE_READS,
-                            Counter.STORE_READ_TIMEOUTS)));
+                            Counter.STORE_READ_TIMEOUTS,
+                            Latency.STORE_READ)));
         }
     }
 

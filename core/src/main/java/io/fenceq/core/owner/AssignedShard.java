@@ -47,6 +47,11 @@ final class AssignedShard implements ShardListener {
         acquisition = startAcquisition();
     }
 
+    @Nullable
+    Shard getShard() {
+        return shard;
+    }
+
     boolean isOpen() {
         return shard != null && shard.isOpen();
     }

@@ -8,20 +8,26 @@ import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.membership.Membership;
+import io.fenceq.core.monitoring.ActivityHistory;
+import io.fenceq.core.monitoring.BacklogSurvey;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.OwnerReport;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.ShardResources;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,6 +51,8 @@ public final class Owner {
     private final Set<Long> interruptedSessionIds = new HashSet<>();
     private final Set<Long> interruptedGateways = new HashSet<>();
     private final Timers.Timer noticeTimer;
+    private final BacklogSurvey backlogSurvey;
+    private final ActivityHistory activityHistory;
     private int pendingHandOverCount;
 
     public Owner(Context context, StorePipelines pipelines, Membership membership) {
@@ -57,6 +65,8 @@ public final class Owner {
                 context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         outbox = new FrameWriter.Outbox(context);
         noticeTimer = context.timers.create(this::sendLeaseNotices);
+        backlogSurvey = new BacklogSurvey(context, this::listShards);
+        activityHistory = new ActivityHistory(context);
         membership.addListener(this::applyPlacement);
     }
 
@@ -83,9 +93,15 @@ public final class Owner {
         return pendingHandOverCount == 0 && getOwnedShardCount() == shardsById.size();
     }
 
+    public void surveyBacklog(Consumer<Backlog> callback) {
+        backlogSurvey.requestBacklog(callback);
+    }
+
     void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         AssignedShard shard = shardsById.get(request.getShard());
         if (shard == null) responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
+        else if (request.hasDescribeOwner())
+            describeOwner(request.getDescribeOwner().getHistorySeconds(), responder);
         else shard.handleRequest(request, responder);
     }
 
@@ -111,6 +127,23 @@ public final class Owner {
     void broadcastNotice(SessionNotice notice) {
         for (GatewayConnection connection : connectionsByIncarnation.values())
             connection.append().addNotices(notice);
+    }
+
+    private void describeOwner(int historySeconds, Consumer<ShardResponse.Builder> responder) {
+        surveyBacklog(backlog -> responder.accept(ShardResponse.newBuilder()
+                .setOwnerReport(OwnerReport.newBuilder()
+                        .setName(context.nodeName)
+                        .setOwnedShardCount(getOwnedShardCount())
+                        .setUptimeMillis(context.getNanos() / MILLISECOND)
+                        .setBacklog(backlog)
+                        .addAllActivity(activityHistory.listIntervals(historySeconds)))));
+    }
+
+    private List<Shard> listShards() {
+        return shardsById.values().stream()
+                .map(AssignedShard::getShard)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void sendLeaseNotices() {

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard;
 
+import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.TaskBody;
@@ -92,6 +93,7 @@ final class LeaseOperation extends Operation {
                 // The body row is confirmed, and most attempts never need it again.
                 boolean isSameTask = task.record.getTaskId() == pointer.getTaskId();
                 if (isSameTask && task.getState() == TaskState.LEASED) task.body = null;
+                shard.context.metrics.recordLatency(Latency.DISPATCH, partition.getReadyNanos(pointer));
                 grant.onHandOut(handOut, pointer.getBodyBytes());
             }
 

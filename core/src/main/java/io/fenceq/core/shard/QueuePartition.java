@@ -1,6 +1,7 @@
 package io.fenceq.core.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -85,6 +86,33 @@ public final class QueuePartition extends Row {
         grant.onReserved(pointer.getBodyBytes());
         shard.execute(new LeaseOperation(this, pointer, grant));
         return true;
+    }
+
+    public boolean isPaused() {
+        return getSettings().getPaused();
+    }
+
+    public int getPartitionCount() {
+        return descriptor.getGroup().getPartitionCount();
+    }
+
+    /**
+     * Returns how long the next task to be handed out has been ready, or 0 if there is none. If its index page is not
+     * in memory, starts to read it and returns -1.
+     */
+    public long findOldestReadyMillis() {
+        if (countTasks(TaskState.READY) == 0) return 0;
+        PagedIndex index = getReadyTasks();
+        TaskPointer first = index.peekFirst();
+        if (first != null) return getReadyNanos(first) / MILLISECOND;
+        if (index.needsPage()) index.loadPage(this::reportReadyTasks);
+        return index.isComplete() ? 0 : -1;
+    }
+
+    /** Returns how long a task has been ready. That time is stored in whole milliseconds, so this takes the middle. */
+    long getReadyNanos(TaskPointer pointer) {
+        long readyNanos = shard.tenure.toBrokerNanos(pointer.getReadyMillis()) + MILLISECOND / 2;
+        return Math.max(0, shard.context.getNanos() - readyNanos);
     }
 
     QueueDescriptor getDescriptor() {

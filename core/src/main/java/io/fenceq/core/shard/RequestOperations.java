@@ -15,6 +15,7 @@ final class RequestOperations {
             case ENQUEUE_TASK, ENQUEUE_TASKS -> new EnqueueOperation(shard, request, responder);
             case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE ->
                 new ReceiptOperation(shard, request, responder);
+            case SEARCH_TASKS -> new SearchOperation(shard, request, responder);
             case GET_TASK -> new GetTaskOperation(shard, request, responder);
             case REPAIR_TASK -> new RepairOperation(shard, request, responder);
             case GET_ORDERING_KEY, UPDATE_ORDERING_KEY -> new OrderingKeyOperation(shard, request, responder);

@@ -201,9 +201,10 @@ final class TaskLifecycle {
         long runAtDueMillis =
                 task.record.getRunAt() == 0 ? 0 : toDeadline(task.record.getRunAt() - shard.context.getWallMillis());
         long deadlineMillis = Math.max(dueMillis, runAtDueMillis);
+        long nowMillis = shard.tenure.getShardTimeMillis();
         if (key != null && key.record.getIsPaused()) setState(task, TaskState.WAITING, dueMillis);
-        else if (deadlineMillis > shard.tenure.getShardTimeMillis()) setState(task, TaskState.DELAYED, deadlineMillis);
-        else setState(task, TaskState.READY, 0);
+        else if (deadlineMillis > nowMillis) setState(task, TaskState.DELAYED, deadlineMillis);
+        else setState(task, TaskState.READY, nowMillis);
     }
 
     private void recordFailure(TaskRow task, boolean isFinal, long retryDelayMillis) {

@@ -145,6 +145,7 @@ final class TaskRow extends Row {
                 .setTaskId(source.getTaskId())
                 .setBodyBytes(source.getBodyBytes())
                 .setDueMillis(dueMillis)
+                .setReadyMillis(source.getState() == TaskState.READY ? source.getDeadlineMillis() : 0)
                 .build();
     }
 

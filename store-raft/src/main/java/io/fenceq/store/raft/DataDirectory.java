@@ -3,6 +3,7 @@ package io.fenceq.store.raft;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -46,6 +47,10 @@ final class DataDirectory implements AutoCloseable {
         } catch (OverlappingFileLockException e) {
             return false;
         }
+    }
+
+    DiskSpace getDiskSpace() {
+        return new DiskSpace(directory.getUsableSpace(), directory.getTotalSpace());
     }
 
     boolean isSpaceLow() {

@@ -5,6 +5,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.ConsensusHost;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -176,6 +177,11 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public void initializeCluster() {
             consensus.initializeCluster();
+        }
+
+        @Override
+        public DiskSpace getDiskSpace() {
+            return directory.getDiskSpace();
         }
 
         @Override

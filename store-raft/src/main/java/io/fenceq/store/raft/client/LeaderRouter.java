@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.rpc.NodeState;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +23,9 @@ final class LeaderRouter {
     /** A group without a leader for longer than a normal election is logged. */
     private static final long OUTAGE_LOG_DELAY_MILLIS = 2_000;
 
+    /** All nodes are asked at once, so that their applied indexes are comparable. */
+    private static final long STATUS_INTERVAL_TICKS = 2_000 / NodeConnection.TICK_MILLIS;
+
     private static final Logger LOG = LoggerFactory.getLogger(LeaderRouter.class);
 
     private record Leader(NodeConnection node, long term) {}
@@ -30,6 +34,7 @@ final class LeaderRouter {
     private final Function<String, NodeConnection> nodeFactory;
     private final @Nullable Leader[] leaderByGroup;
     private long outageMillis;
+    private long tickCount;
 
     LeaderRouter(int groupCount, List<String> addresses, Function<String, NodeConnection> nodeFactory) {
         this.nodeFactory = nodeFactory;
@@ -66,7 +71,14 @@ final class LeaderRouter {
         boolean hasEveryLeader = !Arrays.asList(leaderByGroup).contains(null);
         updateNodes(hasEveryLeader);
         nodeByAddress.values().forEach(NodeConnection::tick);
+        if (++tickCount % STATUS_INTERVAL_TICKS == 0) nodeByAddress.values().forEach(NodeConnection::requestStatus);
         logOutage(hasEveryLeader);
+    }
+
+    List<ReplicaStatus> getReplicaStatuses() {
+        return nodeByAddress.values().stream()
+                .map(NodeConnection::getReplicaStatus)
+                .toList();
     }
 
     void close() {

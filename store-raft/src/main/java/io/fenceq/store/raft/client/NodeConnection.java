@@ -1,7 +1,10 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.Handshake;
@@ -21,6 +24,9 @@ final class NodeConnection implements ConnectionListener {
 
     private static final long PING_INTERVAL_MILLIS = 1_000;
 
+    /** No read, write or heartbeat has this ID. */
+    private static final long STATUS_REQUEST_ID = Long.MAX_VALUE;
+
     /** Replaces a connection that TCP would retransmit on for minutes. Failover does not wait for this timeout. */
     private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
 
@@ -37,6 +43,8 @@ final class NodeConnection implements ConnectionListener {
     private final Listener listener;
     private @Nullable Connection connection;
     private @Nullable NodeState state;
+    private @Nullable NodeStatus status;
+    private String nodeName = "";
     private String condition = "connecting";
     private long idleMillis = RECONNECT_DELAY_MILLIS;
 
@@ -60,6 +68,26 @@ final class NodeConnection implements ConnectionListener {
     /** Returns the nodes that this node is configured with, or none while it is disconnected. */
     List<String> getReplicaAddresses() {
         return state == null ? List.of() : state.replicaAddresses();
+    }
+
+    void requestStatus() {
+        if (state != null) send(Messages.startFrame(Messages.GET_STATUS, STATUS_REQUEST_ID));
+    }
+
+    /** Returns the answer to the last {@link #requestStatus} on the current connection. */
+    ReplicaStatus getReplicaStatus() {
+        if (status == null) return new ReplicaStatus(nodeName, address, ReplicaStatus.Role.UNREACHABLE, 0, 0, 0);
+        List<GroupStatus> groups = status.groups();
+        ReplicaStatus.Role role = ReplicaStatus.Role.FOLLOWER;
+        if (!groups.stream().allMatch(GroupStatus::canServeReads)) role = ReplicaStatus.Role.RECOVERING;
+        if (groups.stream().anyMatch(GroupStatus::isLeader)) role = ReplicaStatus.Role.LEADER;
+        return new ReplicaStatus(
+                nodeName,
+                address,
+                role,
+                groups.stream().mapToLong(GroupStatus::appliedIndex).sum(),
+                status.diskSpace().freeBytes(),
+                status.diskSpace().totalBytes());
     }
 
     String describeCondition() {
@@ -92,6 +120,7 @@ final class NodeConnection implements ConnectionListener {
         if (connection != null) connection.close();
         connection = null;
         state = null;
+        status = null;
     }
 
     @Override
@@ -108,7 +137,11 @@ final class NodeConnection implements ConnectionListener {
         if (type == Messages.NODE_STATE) {
             state = NodeState.decode(frame);
             condition = "connected";
+            requestStatus();
             listener.onStateChange();
+        } else if (type == Messages.RESULT && requestId == STATUS_REQUEST_ID) {
+            status = NodeStatus.decode(frame);
+            nodeName = status.nodeName();
         } else {
             listener.onMessage(this, type, requestId, frame);
         }

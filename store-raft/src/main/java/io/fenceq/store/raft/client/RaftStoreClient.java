@@ -6,6 +6,7 @@ import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
@@ -126,6 +127,11 @@ public final class RaftStoreClient implements Store {
     @Override
     public boolean isSpaceLow(int group) {
         return router.isSpaceLow(group);
+    }
+
+    @Override
+    public List<ReplicaStatus> getReplicaStatuses() {
+        return router.getReplicaStatuses();
     }
 
     @Override

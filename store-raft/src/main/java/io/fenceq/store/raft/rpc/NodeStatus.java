@@ -13,13 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param replicaNames the replicas of group 0, as far as this node's log has them
  */
 public record NodeStatus(
-        String nodeName, long clusterId, boolean isSpaceLow, List<String> replicaNames, List<GroupStatus> groups) {
+        String nodeName,
+        long clusterId,
+        boolean isSpaceLow,
+        DiskSpace diskSpace,
+        List<String> replicaNames,
+        List<GroupStatus> groups) {
+    /** Of the file system that holds the data directory. */
+    public record DiskSpace(long freeBytes, long totalBytes) {}
+
     /** {@code canServeReads} is false while the replica recovers from an empty or old disk. */
     public record GroupStatus(
             boolean isLeader, long term, @Nullable String leaderName, long appliedIndex, boolean canServeReads) {}
 
     public ByteBuf encode(ByteBuf output) {
         Frames.writeString(output, nodeName).writeLong(clusterId).writeBoolean(isSpaceLow);
+        output.writeLong(diskSpace.freeBytes()).writeLong(diskSpace.totalBytes());
         Lists.writeStrings(output, replicaNames);
         return Lists.writeList(output, groups, group -> {
             output.writeBoolean(group.isLeader()).writeLong(group.term());
@@ -33,6 +42,7 @@ public record NodeStatus(
                 Frames.readString(input),
                 input.readLong(),
                 input.readBoolean(),
+                new DiskSpace(input.readLong(), input.readLong()),
                 Lists.readStrings(input),
                 Lists.readList(
                         input,

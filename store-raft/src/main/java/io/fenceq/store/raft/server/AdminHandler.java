@@ -77,6 +77,7 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                 host.getNodeName(),
                 host.getClusterId(),
                 host.isSpaceLow(),
+                host.getDiskSpace(),
                 host.getReplicaNames(),
                 groups.stream().map(GroupReplica::getStatus).toList());
     }

@@ -2,6 +2,7 @@ package io.fenceq.store.raft.server;
 
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.transport.Handshake;
 import java.util.List;
 import java.util.Set;
@@ -34,4 +35,6 @@ public interface StoreHost {
     CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames);
 
     boolean isSpaceLow();
+
+    DiskSpace getDiskSpace();
 }

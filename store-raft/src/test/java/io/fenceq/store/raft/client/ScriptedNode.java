@@ -11,6 +11,7 @@ import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -184,6 +185,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     @Override
     public void initializeCluster() {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public DiskSpace getDiskSpace() {
+        return new DiskSpace(1, 2);
     }
 
     @Override

@@ -1,0 +1,64 @@
+package io.fenceq.core.gateway;
+
+import io.fenceq.core.common.Paging;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.v1.OrderingKeyMatch;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SearchTasksResponse;
+import io.fenceq.protocol.v1.TaskStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** One search for a key in all shards. It asks a fraction of them at a time, so that no owner's thread stalls. */
+final class TaskSearch {
+    /** The number of round trips that a search takes, whatever the shard count. */
+    private static final int ROUND_COUNT = 32;
+
+    private final Router router;
+    private final Call call;
+    private final Request request;
+    private final int shardCount;
+    private final List<TaskStatus> tasks = new ArrayList<>();
+    private final List<OrderingKeyMatch> orderingKeys = new ArrayList<>();
+    private int nextShard;
+    private int pendingCount;
+
+    TaskSearch(Router router, Call call, Request request) {
+        this.router = router;
+        this.call = call;
+        this.request = request;
+        shardCount = router.context.layout.getShardCount();
+    }
+
+    void start() {
+        for (int shard = 0; shard < shardCount; shard += ROUND_COUNT) searchNextShard();
+    }
+
+    private void searchNextShard() {
+        pendingCount++;
+        router.send(call, ShardRequest.newBuilder().setShard(nextShard++).setRequest(request), response -> {
+            pendingCount--;
+            SearchTasksResponse matches = response.getResponse().getSearchTasks();
+            tasks.addAll(matches.getTasksList());
+            orderingKeys.addAll(matches.getOrderingKeysList());
+            boolean isTruncated = Math.max(tasks.size(), orderingKeys.size()) > Paging.MAX_SEARCH_MATCHES;
+            if (isTruncated || (nextShard == shardCount && pendingCount == 0)) sendResponse(isTruncated);
+            else if (nextShard < shardCount) searchNextShard();
+        });
+    }
+
+    private void sendResponse(boolean isTruncated) {
+        call.reply(Response.newBuilder()
+                .setSearchTasks(SearchTasksResponse.newBuilder()
+                        .addAllTasks(selectFirst(tasks, Comparator.comparing(TaskStatus::getQueue)))
+                        .addAllOrderingKeys(
+                                selectFirst(orderingKeys, Comparator.comparing(OrderingKeyMatch::getOrderingGroup)))
+                        .setTruncated(isTruncated)));
+    }
+
+    private static <T> List<T> selectFirst(List<T> matches, Comparator<T> order) {
+        return matches.stream().sorted(order).limit(Paging.MAX_SEARCH_MATCHES).toList();
+    }
+}

@@ -1,0 +1,95 @@
+package io.fenceq.core.monitoring;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.shard.QueuePartition;
+import io.fenceq.core.shard.Shard;
+import io.fenceq.protocol.v1.Backlog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Measures the backlog of one broker's shards on demand. It visits the partitions in short steps between which other
+ * work runs, and concurrent or frequent requests share one result. See journal/monitoring.md.
+ */
+public final class BacklogSurvey {
+    private static final long MAX_RESULT_AGE = SECOND;
+    private static final long STEP_INTERVAL = MILLISECOND;
+    /** A step ends with the shard at which its cost reaches this limit. A partition in memory costs 1. */
+    private static final int MAX_STEP_COST = 250;
+
+    private static final int PAGE_READ_COST = 2;
+    /** The time that the index pages get to arrive before the partitions are visited once more. */
+    private static final long PAGE_READ_DELAY = 20 * MILLISECOND;
+
+    private final Context context;
+    private final Supplier<List<Shard>> listShards;
+    private final Timers.Timer stepTimer;
+    private final ArrayDeque<Shard> remainingShards = new ArrayDeque<>();
+    private List<Consumer<Backlog>> callbacks = new ArrayList<>();
+    private BacklogSum sum = new BacklogSum();
+    private boolean hasMissingPages;
+    private boolean isSecondPass;
+    private Backlog result = Backlog.getDefaultInstance();
+    private long resultExpiryNanos;
+
+    public BacklogSurvey(Context context, Supplier<List<Shard>> listShards) {
+        this.context = context;
+        this.listShards = listShards;
+        stepTimer = context.timers.create(this::visitShards);
+    }
+
+    /** Calls {@code callback} once, possibly before returning. */
+    public void requestBacklog(Consumer<Backlog> callback) {
+        if (context.getNanos() < resultExpiryNanos) {
+            callback.accept(result);
+            return;
+        }
+        callbacks.add(callback);
+        if (callbacks.size() > 1) return;
+        isSecondPass = false;
+        startPass(0);
+    }
+
+    private void startPass(long delayNanos) {
+        sum = new BacklogSum();
+        hasMissingPages = false;
+        remainingShards.addAll(listShards.get());
+        stepTimer.scheduleWithin(delayNanos);
+    }
+
+    private void visitShards() {
+        for (int cost = 0; cost < MAX_STEP_COST && !remainingShards.isEmpty(); cost++) {
+            Shard shard = remainingShards.remove();
+            if (!shard.isOpen()) continue;
+            for (QueuePartition partition : shard.getPartitions()) {
+                long oldestReadyMillis = partition.findOldestReadyMillis();
+                hasMissingPages |= oldestReadyMillis < 0;
+                cost += oldestReadyMillis < 0 ? PAGE_READ_COST : 1;
+                sum.addPartition(partition, oldestReadyMillis);
+            }
+        }
+        if (!remainingShards.isEmpty()) {
+            stepTimer.scheduleWithin(STEP_INTERVAL);
+        } else if (hasMissingPages && !isSecondPass) {
+            isSecondPass = true;
+            startPass(PAGE_READ_DELAY);
+        } else {
+            publishResult();
+        }
+    }
+
+    private void publishResult() {
+        result = sum.createBacklog();
+        resultExpiryNanos = context.getNanos() + MAX_RESULT_AGE;
+        List<Consumer<Backlog>> finishedCallbacks = callbacks;
+        callbacks = new ArrayList<>();
+        for (Consumer<Backlog> callback : finishedCallbacks) callback.accept(result);
+    }
+}

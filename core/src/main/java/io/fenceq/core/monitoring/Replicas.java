@@ -1,0 +1,31 @@
+package io.fenceq.core.monitoring;
+
+import io.fenceq.protocol.v1.StoreReplica;
+import io.fenceq.store.ReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+
+/** Converts the statuses of the store's replicas to the messages that clients see. */
+public final class Replicas {
+    private Replicas() {}
+
+    public static List<StoreReplica> describeReplicas(List<ReplicaStatus> statuses) {
+        long highestIndex =
+                statuses.stream().mapToLong(ReplicaStatus::appliedIndex).max().orElse(0);
+        return statuses.stream()
+                .sorted(Comparator.comparing(ReplicaStatus::address))
+                .map(status -> StoreReplica.newBuilder()
+                        .setName(status.name())
+                        .setAddress(status.address())
+                        .setRole(StoreReplica.Role.valueOf(status.role().name()))
+                        .setAppliedIndex(status.appliedIndex())
+                        .setLagEntries(
+                                status.role() == ReplicaStatus.Role.UNREACHABLE
+                                        ? 0
+                                        : highestIndex - status.appliedIndex())
+                        .setDiskFreeBytes(status.diskFreeBytes())
+                        .setDiskTotalBytes(status.diskTotalBytes())
+                        .build())
+                .toList();
+    }
+}

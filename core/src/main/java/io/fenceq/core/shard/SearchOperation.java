@@ -1,0 +1,82 @@
+package io.fenceq.core.shard;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Paging;
+import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.OrderingKeyMatch;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SearchTasksRequest;
+import io.fenceq.protocol.v1.SearchTasksResponse;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Looks one text up as a task key in each of a shard's queues, and as an ordering key in each of its groups. It first
+ * probes the store directly, so that only the rows that exist enter the cache.
+ */
+final class SearchOperation extends RequestOperation {
+    private record TaskMatch(QueuePartition partition, ByteString taskRow) {}
+
+    private final List<TaskMatch> taskMatches = new ArrayList<>();
+    private final List<OrderingKeyMatch> keyMatches = new ArrayList<>();
+    private boolean hasProbed;
+
+    SearchOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        super(shard, request, responder);
+    }
+
+    @Override
+    void run() {
+        SearchTasksRequest search = request.getRequest().getSearchTasks();
+        if (!hasProbed) probePartitions(search);
+        hasProbed = true;
+        if (isWaiting()) return;
+        SearchTasksResponse.Builder result = SearchTasksResponse.newBuilder().addAllOrderingKeys(keyMatches);
+        for (TaskMatch match : taskMatches) {
+            TaskRow task = requireTask(match.taskRow());
+            if (!isWaiting() && task.exists()) {
+                result.addTasks(TaskViews.createStatus(task, match.partition(), search.getText()));
+            }
+        }
+        if (!isWaiting()) replyAfterCommit(Response.newBuilder().setSearchTasks(result));
+    }
+
+    private void probePartitions(SearchTasksRequest search) {
+        Set<Long> probedGroupIds = new HashSet<>();
+        for (QueuePartition partition : shard.getPartitions()) {
+            if (!partition.getQueueName().startsWith(search.getPrefix())) continue;
+            if (partition.getReadWatermark() > 0) {
+                ByteString taskRow = shard.resources.rowKeys.forTask(partition.getQueueId(), search.getText());
+                probeRow(taskRow, () -> addMatch(taskMatches, new TaskMatch(partition, taskRow)));
+            }
+            GroupRecord group = partition.getDescriptor().getGroup();
+            if (!probedGroupIds.add(group.getGroupId())) continue;
+            probeRow(
+                    shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText()),
+                    () -> addMatch(
+                            keyMatches,
+                            OrderingKeyMatch.newBuilder()
+                                    .setOrderingGroup(group.getName())
+                                    .setQueue(partition.getQueueName())
+                                    .build()));
+        }
+    }
+
+    private void probeRow(ByteString key, Runnable onPresent) {
+        beginWait();
+        shard.reader.readRow(key.toByteArray(), key.size(), value -> {
+            if (value != null) onPresent.run();
+            endWait();
+        });
+    }
+
+    /** Keeps one match beyond the limit, which tells the gateway that the result is truncated. */
+    private static <T> void addMatch(List<T> matches, T match) {
+        if (matches.size() <= Paging.MAX_SEARCH_MATCHES) matches.add(match);
+    }
+}

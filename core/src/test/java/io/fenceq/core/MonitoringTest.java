@@ -1,0 +1,131 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.ActivitySample;
+import io.fenceq.protocol.v1.Backlog;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.OrderingKeyMatch;
+import io.fenceq.protocol.v1.QueueBacklog;
+import io.fenceq.protocol.v1.SearchTasksResponse;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MonitoringTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @Test
+    void oldestReadyAgeExcludesDelaysAndPausedQueuesAndSurvivesTakeover() {
+        broker.createQueue("paused", "paused: true");
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("paused", "account-1", "early");
+        broker.call("enqueue_task {queue: 'charges' task_key: 'late' payload: '' delay_millis: 60000}");
+        broker.advanceMillis(70_000);
+        broker.enqueueTasks("charges", "account-2", "latest"); // Commits the shard time.
+        assertEquals(10_000, (double) getBacklog().getOldestReadyMillis(), 500);
+
+        broker.restart();
+        Backlog backlog = getBacklog();
+        assertEquals(10_000, (double) backlog.getOldestReadyMillis(), 500);
+        assertEquals(3, backlog.getCounts().getReady());
+        assertTrue(backlog.getTopQueues(1).getPaused());
+        assertEquals(70_000, (double) backlog.getTopQueues(1).getOldestReadyMillis(), 500);
+    }
+
+    @Test
+    void topQueuesAreBoundedAndIncludeSmallQueueWithBlockedTask() {
+        createQueue("small", 1);
+        broker.enqueueTasks("small", "account-1", "declined");
+        broker.failTask(broker.leaseTask("declined"), "permanent: true");
+        for (int index = 10; index < 60; index++) {
+            createQueue("queue-" + index, index % 2 == 0 ? 1 : 4);
+            for (int task = 0; task < 62 - index; task++)
+                broker.enqueueTasks("queue-" + index, "key-" + task, "task-" + task);
+            broker.advanceMillis(10);
+        }
+
+        Backlog backlog = getBacklog();
+        List<String> names =
+                backlog.getTopQueuesList().stream().map(QueueBacklog::getQueue).toList();
+        assertEquals(IntStream.range(10, 30).mapToObj(index -> "queue-" + index).toList(), names.subList(0, 20));
+        assertEquals(List.of("small"), names.subList(20, names.size()));
+        assertEquals(51, backlog.getTopQueues(1).getCounts().getReady());
+        assertEquals(1, backlog.getCounts().getBlocked());
+        assertEquals(1 + 25 + 4 * 25, backlog.getPartitionCount());
+    }
+
+    @Test
+    void activityHasRatesAndDispatchLatency() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account-1", "first", "second");
+        broker.advanceMillis(200);
+        broker.completeTask(broker.leaseTask("first"));
+        broker.advanceMillis(4_000);
+
+        List<ActivitySample> activity = broker.call("get_cluster {history_seconds: 600}")
+                .getGetCluster()
+                .getActivityList();
+        assertEquals(2, activity.size());
+        assertEquals(1, activity.get(0).getEnqueuedPerSecond());
+        assertEquals(0.5, activity.get(0).getCompletedPerSecond());
+        assertEquals(175, activity.get(0).getDispatchP50Millis()); // The middle of the bucket from 100 to 250 ms.
+        assertFalse(activity.get(1).hasDispatchP50Millis());
+        assertEquals(
+                activity.subList(1, 2),
+                broker.call("get_cluster {history_seconds: 2}").getGetCluster().getActivityList());
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, "get_cluster {history_seconds: 601}");
+    }
+
+    @Test
+    void searchFindsTasksAndOrderingKeysWithoutQueueName() {
+        createQueue("eu-charges", 4);
+        createQueue("us-charges", 1);
+        broker.enqueueTasks("eu-charges", "account-1", "finished");
+        broker.drainTasks();
+        broker.enqueueTasks("eu-charges", "account-2", "charge");
+        broker.enqueueTasks("us-charges", "account-2", "charge");
+
+        assertEquals(TaskState.COMPLETED, search("text: 'finished'").getTasks(0).getState());
+        assertEquals(SearchTasksResponse.getDefaultInstance(), search("text: 'account-1'"));
+        assertEquals(
+                List.of("eu-charges", "us-charges"),
+                search("text: 'account-2'").getOrderingKeysList().stream()
+                        .map(OrderingKeyMatch::getQueue)
+                        .toList());
+        assertEquals(
+                List.of("us-charges"),
+                search("text: 'charge' prefix: 'us-'").getTasksList().stream()
+                        .map(TaskStatus::getQueue)
+                        .toList());
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, "search_tasks {}");
+    }
+
+    @Test
+    void searchTruncatesOnlyBeyondItsLimit() {
+        for (int index = 0; index < 101; index++) {
+            assertFalse(search("text: 'charge'").getTruncated());
+            createQueue("queue-" + index, 1);
+            broker.enqueueTasks("queue-" + index, "account-1", "charge");
+        }
+        assertTrue(search("text: 'charge'").getTruncated());
+        assertEquals(100, search("text: 'charge'").getTasksCount());
+    }
+
+    private void createQueue(String name, int partitionCount) {
+        broker.call("create_queue {queue: '%s' ordering_group: '%s' partition_count: %d}"
+                .formatted(name, name, partitionCount));
+    }
+
+    private Backlog getBacklog() {
+        return broker.call("get_cluster {}").getGetCluster().getBacklog();
+    }
+
+    private SearchTasksResponse search(String fields) {
+        return broker.call("search_tasks {" + fields + "}").getSearchTasks();
+    }
+}

@@ -1,5 +1,6 @@
 package io.fenceq.broker;
 
+import java.util.ArrayDeque;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -36,7 +37,7 @@ import java.util.Map;
  * #renderResponse}, which runs off the core thread.
  */
 final class MetricsPage {
-    private final List<Runnable> deferredSteps = new ArrayList<>();
+    private final ArrayDeque<Runnable> deferredSteps = new ArrayDeque<>();
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     private final Map<String, GaugeSnapshot.Builder> gaugesByName = new LinkedHashMap<>();
 
@@ -64,7 +65,11 @@ final class MetricsPage {
         core.getReplicas().forEach(this::addReplica);
     }
 
-    MetricsPage addBacklog(Backlog backlog) {
+    void addBacklog(Backlog backlog) {
+        deferredSteps.add(() -> createBacklogGauges(backlog));
+    }
+
+    private void createBacklogGauges(Backlog backlog) {
         addGauge("fenceq_partitions", "Queue partitions that this broker owns.", backlog.getPartitionCount());
         addFractionalGauge(
                 "fenceq_oldest_ready_task_age_seconds",
@@ -101,11 +106,10 @@ final class MetricsPage {
                     "queue",
                     queue.getQueue());
         }
-        return this;
     }
 
     HttpResponse renderResponse() {
-        deferredSteps.forEach(Runnable::run);
+        for (Runnable step; (step = deferredSteps.poll()) != null; ) step.run();
         gaugesByName.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         ByteArrayOutputStream output = new ByteArrayOutputStream();

@@ -7,6 +7,7 @@ import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /** Serves health, status and metrics. Each answer passes through the core thread, and so shows that it is running. */
@@ -44,9 +45,9 @@ final class Monitoring {
     }
 
     HttpResponse serveMetrics() {
-        return HttpResponse.of(coreLoop.supplyAsync(this::collectMetrics)
-                .thenCompose(page -> page)
-                .thenApplyAsync(MetricsPage::renderResponse));
+        CompletableFuture<MetricsPage> page = new CompletableFuture<>();
+        coreLoop.execute(() -> collectMetrics(page::complete));
+        return HttpResponse.of(page.thenApplyAsync(MetricsPage::renderResponse));
     }
 
     private boolean isReady() {
@@ -55,7 +56,7 @@ final class Monitoring {
     }
 
     /** Copies the values on the core thread; another thread formats them. */
-    private CompletableFuture<MetricsPage> collectMetrics() {
+    private void collectMetrics(Consumer<MetricsPage> onPage) {
         MetricsPage page = new MetricsPage();
         page.addGauge("fenceq_ready", "1 if the broker is ready to serve requests.", isReady() ? 1 : 0);
         page.addGauge("fenceq_client_streams", "Open client streams.", streamCount.getAsInt());
@@ -68,10 +69,14 @@ final class Monitoring {
                 "Bytes that client streams have not read.",
                 budgets.output().getUsedBytes());
         BrokerCore core = coreLoop.getCore();
-        if (core == null) return CompletableFuture.completedFuture(page);
+        if (core == null) {
+            onPage.accept(page);
+            return;
+        }
         page.addCoreMetrics(core);
-        CompletableFuture<Backlog> backlog = new CompletableFuture<>();
-        core.surveyBacklog(backlog::complete);
-        return backlog.thenApplyAsync(page::addBacklog);
+        core.surveyBacklog(backlog -> {
+            page.addBacklog(backlog);
+            onPage.accept(page);
+        });
     }
 }

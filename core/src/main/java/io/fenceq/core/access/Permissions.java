@@ -43,6 +43,12 @@ public final class Permissions {
             case GET_ORDERING_KEY ->
                 findProblem(principal, Action.READ, request.getGetOrderingKey().getQueue());
             case LIST_QUEUES -> findListingProblem(principal, request.getListQueues());
+            case SEARCH_TASKS ->
+                findProblem(
+                        principal,
+                        Action.READ,
+                        Selectors.forPrefix(request.getSearchTasks().getPrefix()));
+            case GET_CLUSTER -> findProblem(principal, Action.READ, Principal.ALL_QUEUES);
             case CREATE_QUEUE -> findCreationProblem(principal, request.getCreateQueue());
             case UPDATE_QUEUE ->
                 findProblem(

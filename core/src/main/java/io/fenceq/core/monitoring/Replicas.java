@@ -10,19 +10,14 @@ public final class Replicas {
     private Replicas() {}
 
     public static List<StoreReplica> describeReplicas(List<ReplicaStatus> statuses) {
-        long highestIndex =
-                statuses.stream().mapToLong(ReplicaStatus::appliedIndex).max().orElse(0);
-        return statuses.stream()
+                return statuses.stream()
                 .sorted(Comparator.comparing(ReplicaStatus::address))
                 .map(status -> StoreReplica.newBuilder()
                         .setName(status.name())
                         .setAddress(status.address())
                         .setRole(StoreReplica.Role.valueOf(status.role().name()))
                         .setAppliedIndex(status.appliedIndex())
-                        .setLagEntries(
-                                status.role() == ReplicaStatus.Role.UNREACHABLE
-                                        ? 0
-                                        : highestIndex - status.appliedIndex())
+                        .setLagEntries(status.lagEntries())
                         .setDiskFreeBytes(status.diskFreeBytes())
                         .setDiskTotalBytes(status.diskTotalBytes())
                         .build())

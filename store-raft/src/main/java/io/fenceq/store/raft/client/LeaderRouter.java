@@ -76,8 +76,9 @@ final class LeaderRouter {
     }
 
     List<ReplicaStatus> getReplicaStatuses() {
+long highestIndex = nodeByAddress.values().stream().mapToLong(NodeConnection::getAppliedIndex).max().orElse(0);
         return nodeByAddress.values().stream()
-                .map(NodeConnection::getReplicaStatus)
+                .map(node -> node.getReplicaStatus(highestIndex))
                 .toList();
     }
 

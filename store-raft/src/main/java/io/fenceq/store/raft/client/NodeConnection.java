@@ -74,9 +74,13 @@ final class NodeConnection implements ConnectionListener {
         if (state != null) send(Messages.startFrame(Messages.GET_STATUS, STATUS_REQUEST_ID));
     }
 
+    long getAppliedIndex() {
+        return status == null ? 0 : status.groups().stream().mapToLong(GroupStatus::appliedIndex).sum();
+    }
+
     /** Returns the answer to the last {@link #requestStatus} on the current connection. */
-    ReplicaStatus getReplicaStatus() {
-        if (status == null) return new ReplicaStatus(nodeName, address, ReplicaStatus.Role.UNREACHABLE, 0, 0, 0);
+    ReplicaStatus getReplicaStatus(long highestAppliedIndex) {
+        if (status == null) return new ReplicaStatus(nodeName, address, ReplicaStatus.Role.UNREACHABLE, 0, 0, 0, 0);
         List<GroupStatus> groups = status.groups();
         ReplicaStatus.Role role = ReplicaStatus.Role.FOLLOWER;
         if (!groups.stream().allMatch(GroupStatus::canServeReads)) role = ReplicaStatus.Role.RECOVERING;
@@ -85,7 +89,7 @@ final class NodeConnection implements ConnectionListener {
                 nodeName,
                 address,
                 role,
-                groups.stream().mapToLong(GroupStatus::appliedIndex).sum(),
+getAppliedIndex(), highestAppliedIndex - getAppliedIndex(),
                 status.diskSpace().freeBytes(),
                 status.diskSpace().totalBytes());
     }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.ReplicaStatus;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.Member;
@@ -83,6 +84,11 @@ final class ShardedStore implements Store {
     @Override
     public boolean isSpaceLow(int group) {
         return sets.get(group / groupsPerSet).isSpaceLow(group % groupsPerSet);
+    }
+
+    @Override
+    public List<ReplicaStatus> getReplicaStatuses() {
+        return sets.stream().flatMap(set -> set.getReplicaStatuses().stream()).toList();
     }
 
     @Override

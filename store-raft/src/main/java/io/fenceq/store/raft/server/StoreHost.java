@@ -1,8 +1,8 @@
 package io.fenceq.store.raft.server;
 
 import io.fenceq.store.StoreLayout;
-import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.Handshake;
 import java.util.List;
 import java.util.Set;

@@ -10,8 +10,8 @@ import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
-import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
@@ -174,7 +174,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
 
     @Override
     public List<String> getReplicaNames() {
-        throw new UnsupportedOperationException();
+        return List.of();
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.fenceq.broker;
 import com.linecorp.armeria.common.HttpResponse;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.protocol.Problems;
-import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import java.util.concurrent.CompletableFuture;

@@ -8,7 +8,13 @@ package io.fenceq.store;
  * @param lagEntries how far {@code appliedIndex} is below the highest among the replicas of the same data
  */
 public record ReplicaStatus(
-        String name, String address, Role role, long appliedIndex, long lagEntries, long diskFreeBytes, long diskTotalBytes) {
+        String name,
+        String address,
+        Role role,
+        long appliedIndex,
+        long lagEntries,
+        long diskFreeBytes,
+        long diskTotalBytes) {
     public enum Role {
         LEADER,
         FOLLOWER,

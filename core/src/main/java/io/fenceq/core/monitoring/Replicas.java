@@ -10,7 +10,7 @@ public final class Replicas {
     private Replicas() {}
 
     public static List<StoreReplica> describeReplicas(List<ReplicaStatus> statuses) {
-                return statuses.stream()
+        return statuses.stream()
                 .sorted(Comparator.comparing(ReplicaStatus::address))
                 .map(status -> StoreReplica.newBuilder()
                         .setName(status.name())

@@ -76,7 +76,10 @@ final class LeaderRouter {
     }
 
     List<ReplicaStatus> getReplicaStatuses() {
-long highestIndex = nodeByAddress.values().stream().mapToLong(NodeConnection::getAppliedIndex).max().orElse(0);
+        long highestIndex = nodeByAddress.values().stream()
+                .mapToLong(NodeConnection::getAppliedIndex)
+                .max()
+                .orElse(0);
         return nodeByAddress.values().stream()
                 .map(node -> node.getReplicaStatus(highestIndex))
                 .toList();

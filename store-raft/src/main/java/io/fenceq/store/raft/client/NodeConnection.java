@@ -75,7 +75,9 @@ final class NodeConnection implements ConnectionListener {
     }
 
     long getAppliedIndex() {
-        return status == null ? 0 : status.groups().stream().mapToLong(GroupStatus::appliedIndex).sum();
+        return status == null
+                ? 0
+                : status.groups().stream().mapToLong(GroupStatus::appliedIndex).sum();
     }
 
     /** Returns the answer to the last {@link #requestStatus} on the current connection. */
@@ -89,7 +91,8 @@ final class NodeConnection implements ConnectionListener {
                 nodeName,
                 address,
                 role,
-getAppliedIndex(), highestAppliedIndex - getAppliedIndex(),
+                getAppliedIndex(),
+                highestAppliedIndex - getAppliedIndex(),
                 status.diskSpace().freeBytes(),
                 status.diskSpace().totalBytes());
     }

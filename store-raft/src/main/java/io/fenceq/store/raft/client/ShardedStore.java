@@ -1,12 +1,12 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.store.ReplicaStatus;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;

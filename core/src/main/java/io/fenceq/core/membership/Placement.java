@@ -23,7 +23,8 @@ final class Placement {
                         .asLong())
                 .toArray();
         double meanLoad = (double) shardCount / seeds.length;
-        int maxLoad = (int) Math.max(Math.ceil(meanLoad), MAX_LOAD_FACTOR * meanLoad);
+        // Rounded up: if most brokers are full, each moved shard displaces others.
+        int maxLoad = (int) Math.ceil(MAX_LOAD_FACTOR * meanLoad);
         int[] loads = new int[seeds.length];
         Member[] owners = new Member[shardCount];
         for (int shard = 0; shard < shardCount; shard++) {

@@ -17,7 +17,8 @@ class PlacementTest {
     void boundsTheLoadOfEveryBroker() {
         var loads = HashMultiset.create(Arrays.asList(Placement.assignShards(createMembers(400, -1), SHARD_COUNT)));
         assertEquals(400, loads.elementSet().size());
-        for (var load : loads.entrySet()) assertTrue(load.getCount() <= 1.25 * SHARD_COUNT / 400, load.toString());
+        for (var load : loads.entrySet())
+            assertTrue(load.getCount() <= Math.ceil(1.25 * SHARD_COUNT / 400), load.toString());
     }
 
     @Test
@@ -29,6 +30,20 @@ class PlacementTest {
                 .count();
         assertTrue(Arrays.stream(after).noneMatch(Member::isDraining));
         assertTrue(movedCount <= 2 * SHARD_COUNT / 400, "movedCount=" + movedCount);
+    }
+
+    @Test
+    void movesAProportionalShareWhenEachBrokerHasFewShards() {
+        int shardCount = 1024;
+        Member[] before = Placement.assignShards(createMembers(400, -1), shardCount);
+        long movedCount = 0;
+        for (int drainingIndex = 0; drainingIndex < 400; drainingIndex++) {
+            Member[] after = Placement.assignShards(createMembers(400, drainingIndex), shardCount);
+            movedCount += IntStream.range(0, shardCount)
+                    .filter(shard -> !before[shard].equals(after[shard]))
+                    .count();
+        }
+        assertTrue(movedCount <= 1.4 * shardCount, "movedCount=" + movedCount);
     }
 
     private static List<Member> createMembers(int count, int drainingIndex) {

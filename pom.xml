@@ -27,6 +27,7 @@
     <module>client</module>
     <module>simulation</module>
     <module>verification</module>
+    <module>embedded</module>
     <module>cli</module>
     <module>compatibility</module>
   </modules>
@@ -66,6 +67,7 @@
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-core</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-client</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-embedded</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-verification</artifactId><version>${project.version}</version></dependency>
     </dependencies>

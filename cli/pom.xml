@@ -11,6 +11,7 @@
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-raft</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-postgres</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-verification</artifactId></dependency>
+    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-embedded</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><scope>runtime</scope><exclusions><exclusion><groupId>org.junit.jupiter</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>

@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
         description = "A distributed task queue with per-key order.",
         subcommands = {
             DemoCommand.class,
+            DevCommand.class,
             ClusterCommand.class,
             BrokerCommand.class,
             StoreCommand.class,

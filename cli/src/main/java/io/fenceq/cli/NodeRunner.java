@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 /** Runs a broker or store node in the foreground until SIGTERM or SIGINT. A picocli mixin. */
 final class NodeRunner {
     interface NodeStarter {
-        AutoCloseable startNode(Consumer<Throwable> onFatalError) throws IOException;
+        AutoCloseable startNode(Consumer<Throwable> onFatalError) throws IOException, InterruptedException;
     }
 
     /** Read by {@link NodeSettings}, before the arguments are parsed. */

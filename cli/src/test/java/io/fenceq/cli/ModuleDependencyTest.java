@@ -44,6 +44,8 @@ class ModuleDependencyTest {
                 .definedBy("io.fenceq.verification..")
                 .layer("simulation")
                 .definedBy("io.fenceq.simulation..")
+                .layer("embedded")
+                .definedBy("io.fenceq.embedded..")
                 .layer("cli")
                 .definedBy("io.fenceq.cli..")
                 .whereLayer("protocol")

@@ -38,10 +38,13 @@ final class OverloadCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "N", description = "The length of each measurement.")
     int seconds = 15;
 
+    @Option(names = "--stalled-tasks", paramLabel = "N", description = "The tasks of 256 KiB for the stalled workers.")
+    int stalledTaskCount = 2_000;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         OverloadRun.run(
-                new OverloadRun.Options(queueCount, slotCount, loadFactor, warmUpSeconds, seconds),
+                new OverloadRun.Options(queueCount, slotCount, loadFactor, warmUpSeconds, seconds, stalledTaskCount),
                 new RunningCluster(dataDirectory).getHttpAddresses(),
                 command.commandLine().getOut()::println);
         return 0;

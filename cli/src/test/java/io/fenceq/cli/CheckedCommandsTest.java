@@ -48,6 +48,22 @@ class CheckedCommandsTest {
     }
 
     @Test
+    void backlogAndOverloadBenchmarksPass() throws Exception {
+        try (var cluster = LocalCluster.start(new ClusterOptions(directory, 2, 1, 0, 0, 1_000))) {
+            String output =
+                    runCommand(0, "bench overload --data-dir DIR --warmup-seconds 0 --seconds 1 --stalled-tasks 20");
+            assertTrue(output.contains("3.0 times capacity"), output);
+            output = runCommand(
+                    0,
+                    "bench backlog --data-dir DIR --tasks 3000 --keys 100 --queues 4 --probe-seconds 1 --block-keys");
+            assertTrue(output.contains("Drained 3,000 tasks"), output);
+        } finally {
+            // The benchmark has restarted a broker.
+            LocalCluster.stopCluster(directory);
+        }
+    }
+
+    @Test
     void benchRunsRepeatedlyAndMergesConcurrentGenerators() throws Exception {
         try (var temporary = TemporaryCluster.start(0, 1000, UnaryOperator.identity())) {
             String bench =

@@ -86,14 +86,7 @@ class OverloadTest {
                     .build();
             assertTrue(broker.await(broker.submit(request)).hasEnqueueTask());
         }
-        var worker = new WorkerLink();
-        broker.getCore()
-                .acceptClient(Principal.ANONYMOUS, worker)
-                .onFrame(ClientFrame.newBuilder()
-                        .setSubscription(
-                                Subscription.newBuilder().addQueues("flooded").setSessionId(1))
-                        .setCredits(4_096)
-                        .build());
+        WorkerLink worker = subscribeWorker(4_096);
 
         broker.advanceMillis(1_000);
         assertTrue(
@@ -107,6 +100,18 @@ class OverloadTest {
     }
 
     @Test
+    void leasesOtherQueuesTasksWhileASlowWorkerHoldsAllItCan() {
+        for (int index = 0; index < 5; index++) assertEquals(0, countRefusals(submitEnqueues("flooded", 1_000)));
+        WorkerLink worker = subscribeWorker(5_000);
+        broker.advanceMillis(1_000);
+        assertTrue(worker.taskCount > 1_000 && worker.taskCount < 5_000, "taskCount=" + worker.taskCount);
+
+        broker.enqueueTasks("other", "account", "charge");
+        assertEquals(
+                1, broker.call("lease_tasks {queues: 'other'}").getLeaseTasks().getTasksCount());
+    }
+
+    @Test
     void writesNoMoreToTheStoreForIdleQueues() {
         long emptyWriteCount = countWritesInOneMinute();
         for (int index = 0; index < 1_000; index++) {
@@ -115,6 +120,18 @@ class OverloadTest {
 
         long writeCount = countWritesInOneMinute();
         assertTrue(writeCount <= emptyWriteCount + 1, writeCount + " writes, against " + emptyWriteCount);
+    }
+
+    private WorkerLink subscribeWorker(int slotCount) {
+        var worker = new WorkerLink();
+        broker.getCore()
+                .acceptClient(Principal.ANONYMOUS, worker)
+                .onFrame(ClientFrame.newBuilder()
+                        .setSubscription(
+                                Subscription.newBuilder().addQueues("flooded").setSessionId(1))
+                        .setCredits(slotCount)
+                        .build());
+        return worker;
     }
 
     private long countWritesInOneMinute() {

@@ -7,6 +7,7 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PoolSubscription;
 import io.fenceq.core.shard.QueuePartition;
 import io.fenceq.core.shard.ShardResources;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,8 @@ import java.util.Set;
 /** Matches an owner's ready tasks with the gateways' credits, round-robin over queues and over pulls. */
 final class Dispatcher {
     private static final long MAX_STANDING_TIME = 5 * SECOND;
+
+    private static final int RESERVED_LEASE_SHARES = 256;
 
     final Context context;
 
@@ -133,7 +136,9 @@ final class Dispatcher {
         while (!subscription.pulls.isEmpty()) {
             QueuePartition partition = subscription.findReadyPartition();
             if (partition == null) break;
-            if (!hasCapacity()) {
+            if (!hasCapacity() || exceedsLeaseShare(partition)) {
+                subscription.readyPartitions.remove(partition);
+                subscription.readyPartitions.add(partition);
                 throttledSubscriptions.add(subscription);
                 return;
             }
@@ -169,6 +174,13 @@ final class Dispatcher {
         return reservedBytes <= context.options.maxPendingBytes()
                 && reservedCount < context.options.maxPendingEnqueues()
                 && resources.getLeaseCount() < context.options.maxLeases();
+    }
+
+    /** The last quarter of maxLeases is for partitions with few leases, so one queue's slow workers stop no other. */
+    private boolean exceedsLeaseShare(QueuePartition partition) {
+        int maxLeases = context.options.maxLeases();
+        return resources.getLeaseCount() >= maxLeases - maxLeases / 4
+                && partition.countTasks(TaskState.LEASED) > maxLeases / RESERVED_LEASE_SHARES;
     }
 
     private void markChanged(Subscription subscription) {

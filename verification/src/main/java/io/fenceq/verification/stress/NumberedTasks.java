@@ -47,8 +47,12 @@ final class NumberedTasks {
     }
 
     CompletionStage<?> handleTask(Task task) {
-        long index = Long.parseLong(task.taskKey());
-        if (!task.payload().equals(createPayload(index)) || !task.queue().equals(getQueue(index))) {
+        recordHandOut(Long.parseLong(task.taskKey()), task.queue(), task.payload(), task.attempt());
+        return CompletableFuture.completedFuture(null);
+    }
+
+    void recordHandOut(long index, String queue, ByteString payload, int attempt) {
+        if (!payload.equals(createPayload(index)) || !queue.equals(getQueue(index))) {
             recordViolation("task " + index + " has another payload or queue than was enqueued");
         } else if (index >= keyCount && !isDelivered(index - keyCount)) {
             recordViolation("task " + index + " was handed out before its predecessor " + (index - keyCount));
@@ -58,10 +62,9 @@ final class NumberedTasks {
         long bit = 1L << index;
         if ((deliveredBits.getAndUpdate((int) (index / Long.SIZE), bits -> bits | bit) & bit) == 0) {
             deliveredCount.increment();
-        } else if (task.attempt() == 1) {
+        } else if (attempt == 1) {
             recordViolation("task " + index + " was handed out twice with attempt=1");
         }
-        return CompletableFuture.completedFuture(null);
     }
 
     /** Returns the number of distinct tasks that workers have received. */

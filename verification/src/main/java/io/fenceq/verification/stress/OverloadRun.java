@@ -39,7 +39,8 @@ public final class OverloadRun {
     private static final int CAPACITY_WINDOW = 8_192;
 
     /** The size of a run. {@code loadFactor} is the overload as a multiple of the measured capacity. */
-    public record Options(int queueCount, int slotCount, double loadFactor, int warmUpSeconds, int seconds) {
+    public record Options(
+            int queueCount, int slotCount, double loadFactor, int warmUpSeconds, int seconds, int stalledTaskCount) {
         public Options {
             checkArgument(
                     queueCount > 0 && slotCount > 0 && loadFactor > 0 && seconds > 0,
@@ -103,7 +104,7 @@ public final class OverloadRun {
         offerLoad("Half of capacity again", capacity / 2, capacity);
 
         output.accept("Idle: other queues' " + probe.measureLatency(options.seconds, true));
-        try (var stalled = new StalledClients(clients, addresses)) {
+        try (var stalled = new StalledClients(clients, addresses, options.stalledTaskCount)) {
             output.accept("With " + stalled + ": other queues' " + probe.measureLatency(options.seconds, true));
         }
         checkDeliveries();

@@ -23,18 +23,18 @@ import java.util.concurrent.ThreadLocalRandom;
 /** At each broker, a worker whose handlers never return and a worker that never reads, on a queue of large tasks. */
 final class StalledClients implements AutoCloseable {
     private static final int SLOT_COUNT = 4_096;
-    private static final int TASK_COUNT = 2_000;
     private static final int PAYLOAD_BYTES = 256 << 10;
     private static final int MAX_PENDING_ENQUEUES = 16;
 
     private final List<Worker> slowWorkers;
     private final List<ManagedChannel> channels = new ArrayList<>();
 
-    StalledClients(StressClients clients, List<String> addresses) throws IOException, InterruptedException {
+    StalledClients(StressClients clients, List<String> addresses, int taskCount)
+            throws IOException, InterruptedException {
         List<String> queues = clients.createQueues("stalled", 1, QueueSettings.getDefaultInstance());
-        var tasks = new NumberedTasks(queues, TASK_COUNT, TASK_COUNT, PAYLOAD_BYTES);
+        var tasks = new NumberedTasks(queues, taskCount, taskCount, PAYLOAD_BYTES);
         Futures.runAll(
-                TASK_COUNT,
+                taskCount,
                 MAX_PENDING_ENQUEUES,
                 Duration.ofMinutes(1),
                 "enqueue the large tasks",

@@ -106,6 +106,18 @@ class CheckedCommandsTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
+    void chaosKeepsGuaranteesThroughTheSqsApi() throws IOException {
+        runCommand(
+                0,
+                "chaos --workload ../workloads/sqs-chaos.json --seed 1 --seconds 10 --rate 300"
+                        + " --faults KILL_BROKER,KILL_STORE_LEADER --report DIR/sqs.json");
+        JsonNode report = readReport("sqs.json");
+        assertTrue(report.get("checkedDuplicateCount").asInt() > 0);
+        assertTrue(report.get("staleAttemptCount").asInt() > 0);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
     void chaosKeepsGuarantees() throws IOException {
         runCommand(0, "chaos --seed 1 --seconds 30 --rate 300 --report DIR/chaos.json");
         JsonNode report = readReport("chaos.json");

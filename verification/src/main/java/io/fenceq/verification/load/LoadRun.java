@@ -1,5 +1,6 @@
 package io.fenceq.verification.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,6 +10,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.errorprone.annotations.FormatMethod;
 import io.fenceq.client.ClientOptions;
 import io.fenceq.client.ClientResources;
+import io.fenceq.client.ClientSecurity;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.verification.history.HistoryChecker;
 import io.fenceq.verification.report.Counter;
@@ -71,7 +73,7 @@ public final class LoadRun implements AutoCloseable {
     private final QueueAdmin queues;
     private final ProducerPool producers;
     private final Operator operator;
-    private final WorkerPool workers;
+    private final Workers workers;
     private long measuredStartNanos;
     private long endNanos;
 
@@ -98,9 +100,12 @@ public final class LoadRun implements AutoCloseable {
         producers = new ProducerPool(
                 context,
                 new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
-                this::createClientOptions);
+                this::createClientOptions,
+                workload.usesSqs() ? new SqsProducers(context, options.addresses()) : null);
         operator = new Operator(context, clients.get(0));
-        workers = new WorkerPool(context, clients, operator);
+        workers = workload.usesSqs()
+                ? new SqsConsumers(context, options.addresses())
+                : new WorkerPool(context, clients, operator);
     }
 
     /** Keeps each event loop mostly idle, because time spent in its queue counts as dispatch latency. */
@@ -122,6 +127,9 @@ public final class LoadRun implements AutoCloseable {
 
     /** Creates the queues, connects the workers and starts the load. */
     public static LoadRun start(Workload workload, RunOptions options) throws IOException, InterruptedException {
+        checkArgument(
+                !workload.usesSqs() || options.security().equals(ClientSecurity.NONE),
+                "a workload with usesSqs runs only without TLS and tokens");
         var run = new LoadRun(workload, options);
         try {
             run.prepareLoad();

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Enqueues each task at its scheduled time, whatever the cluster's speed, and repeats some of them later. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both outcomes.
@@ -35,6 +36,9 @@ final class ProducerPool implements AutoCloseable {
     /** Separate, so that a repeat neither delays nor suspends its key in the original's producer. */
     private final FenceqClient repeatClient;
 
+    /** Sends the tasks instead of the clients, if the workload uses the SQS API. */
+    private final @Nullable SqsProducers sqsProducers;
+
     private final List<Thread> threads = new ArrayList<>();
     private final LongAdder startedRepeatCount = new LongAdder();
     private final LongAdder endedRepeatCount = new LongAdder();
@@ -44,7 +48,12 @@ final class ProducerPool implements AutoCloseable {
     /** The queue of a recent task. Racy by design: any value is a valid index. */
     private int recentQueueIndex;
 
-    ProducerPool(RunContext context, ArrivalSchedule schedule, IntFunction<ClientOptions> optionsByClientIndex) {
+    ProducerPool(
+            RunContext context,
+            ArrivalSchedule schedule,
+            IntFunction<ClientOptions> optionsByClientIndex,
+            @Nullable SqsProducers sqsProducers) {
+        this.sqsProducers = sqsProducers;
         this.context = context;
         this.schedule = schedule;
         int producerCount = context.workload().producerCount();
@@ -115,11 +124,11 @@ final class ProducerPool implements AutoCloseable {
             if (task.scheduledNanos() >= endNanos) {
                 return;
             }
-            enqueueTask(clients.get(producerIndex), task, request, nowNanos);
+            enqueueTask(producerIndex, task, request, nowNanos);
         }
     }
 
-    private void enqueueTask(FenceqClient client, TaskDescription task, TaskRequest request, long nowNanos) {
+    private void enqueueTask(int producerIndex, TaskDescription task, TaskRequest request, long nowNanos) {
         if (!isQueueUsed[task.queueIndex()]) {
             isQueueUsed[task.queueIndex()] = true;
         }
@@ -128,6 +137,11 @@ final class ProducerPool implements AutoCloseable {
         }
         context.statistics().recordSend(task, nowNanos);
         TaskHistory history = context.checker().recordEnqueueCalled(task);
+        if (sqsProducers != null) {
+            sqsProducers.addTask(producerIndex, history);
+            return;
+        }
+        FenceqClient client = clients.get(producerIndex);
         client.enqueueTaskAsync(context.codec().getQueueName(task.queueIndex()), request)
                 .whenComplete((response, error) -> {
                     if (error != null) {
@@ -223,5 +237,8 @@ final class ProducerPool implements AutoCloseable {
         endLoadAt(Long.MIN_VALUE);
         clients.forEach(FenceqClient::close);
         repeatClient.close();
+        if (sqsProducers != null) {
+            sqsProducers.close();
+        }
     }
 }

@@ -23,6 +23,13 @@ final class TaskCodec {
     /** The result of parsing a name that this run did not create. */
     static final int FOREIGN = -2;
 
+    private static final String FIFO_SUFFIX = ".fifo";
+
+    /** Map each byte of a long to one of the 32 characters from "`" to DEL, which SQS allows in a body. */
+    private static final long TEXT_MASK = 0x1f1f1f1f1f1f1f1fL;
+
+    private static final long TEXT_OFFSET = 0x6060606060606060L;
+
     private final long runId = new SecureRandom().nextLong();
     private final String keyPrefix = Long.toString(runId >>> 16, Character.MAX_RADIX) + "-";
     private final Workload workload;
@@ -41,8 +48,10 @@ final class TaskCodec {
                 workload.workers().poolCount());
         queuePrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".g" + generatorIndex + ".";
         queueNames = new String[queues.count()];
-        Arrays.setAll(
-                queueNames, index -> getPoolPrefix(index % workload.workers().poolCount()) + index);
+        Arrays.setAll(queueNames, index -> {
+            String name = getPoolPrefix(index % workload.workers().poolCount()) + index;
+            return workload.usesSqs() ? name.replace('.', '-') + FIFO_SUFFIX : name;
+        });
     }
 
     String getQueueName(int queueIndex) {
@@ -89,12 +98,12 @@ final class TaskCodec {
         return Request.newBuilder().setGetTask(request);
     }
 
-    /** Returns incompressible bytes that depend on the run and the task. */
+    /** Returns random bytes that depend on the run and the task. */
     ByteString createPayload(long taskIndex) {
         var random = new SplittableRandom(runId ^ taskIndex);
         var buffer = ByteBuffer.allocate(workload.payloadBytes() + Long.BYTES);
         while (buffer.position() < workload.payloadBytes()) {
-            buffer.putLong(random.nextLong());
+            buffer.putLong(workload.usesSqs() ? (random.nextLong() & TEXT_MASK) | TEXT_OFFSET : random.nextLong());
         }
         return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, workload.payloadBytes());
     }
@@ -108,7 +117,8 @@ final class TaskCodec {
     }
 
     int parseQueueIndex(String queue) {
-        long index = parseIndex(queue, queue.lastIndexOf('.') + 1);
+        String name = workload.usesSqs() ? queue.replace(FIFO_SUFFIX, "").replace('-', '.') : queue;
+        long index = parseIndex(name, name.lastIndexOf('.') + 1);
         return index >= 0 && index < queueNames.length && queueNames[(int) index].equals(queue) ? (int) index : FOREIGN;
     }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
 /** The SDK workers of a run, each with its own connection. */
-final class WorkerPool implements AutoCloseable {
+final class WorkerPool implements Workers {
     private static final int MAX_CONNECTING_WORKERS = 250;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
     private static final long MAX_RETRY_DELAY_MILLIS = 300;
@@ -40,7 +40,8 @@ final class WorkerPool implements AutoCloseable {
         this.clients = clients;
     }
 
-    synchronized void startWorkers() throws IOException, InterruptedException {
+    @Override
+    public synchronized void startWorkers() throws IOException, InterruptedException {
         Futures.runAll(settings.count(), MAX_CONNECTING_WORKERS, CONNECT_TIMEOUT, "connect the workers", index -> {
             Worker worker = startWorker(index);
             workers.add(worker);
@@ -58,8 +59,8 @@ final class WorkerPool implements AutoCloseable {
         }
     }
 
-    /** Ends each worker with probability {@code fraction}, starts a new one instead, and returns their number. */
-    synchronized int replaceWorkers(double fraction, boolean isGraceful, RandomGenerator random) {
+    @Override
+    public synchronized int replaceWorkers(double fraction, boolean isGraceful, RandomGenerator random) {
         int replacedCount = 0;
         for (int index = 0; index < workers.size(); index++) {
             if (random.nextDouble() >= fraction) {
@@ -77,7 +78,8 @@ final class WorkerPool implements AutoCloseable {
         return replacedCount;
     }
 
-    synchronized void stopUnreliableWorkers() {
+    @Override
+    public synchronized void stopUnreliableWorkers() {
         unreliableWorkers.forEach(UnreliableWorker::stopPolling);
     }
 

@@ -17,6 +17,7 @@ public record Workload(
         int watermarkSamplesPerSecond,
         boolean requiresStoreTimeouts,
         boolean hasOperator,
+        boolean usesSqs,
         Queues queues,
         Keys keys,
         Workers workers) {
@@ -39,6 +40,18 @@ public record Workload(
         checkArgument(
                 !hasOperator || workers.unreliableCount() > 0,
                 "hasOperator needs workers.unreliableCount above 0, because those workers supply its tasks");
+        // SQS clients see no partitions, ordering groups, unkeyed tasks or delays per task.
+        checkArgument(
+                !usesSqs
+                        || (queues.partitionCount() == 1
+                                && queues.countPerGroup() == 1
+                                && keys.unkeyedFraction() == 0
+                                && delayedFraction == 0
+                                && workers.unreliableCount() == 0
+                                && workers.count() >= queues.count()
+                                && payloadBytes > 0),
+                "usesSqs needs queues.partitionCount and queues.countPerGroup of 1; keys.unkeyedFraction,"
+                        + " delayedFraction and workers.unreliableCount of 0; a payload; and a worker for each queue");
         checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
     }
 
@@ -156,6 +169,7 @@ public record Workload(
                 watermarkSamplesPerSecond,
                 requiresStoreTimeouts,
                 hasOperator,
+                usesSqs,
                 newQueues,
                 newKeys,
                 newWorkers);

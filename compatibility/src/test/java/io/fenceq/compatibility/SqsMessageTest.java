@@ -180,7 +180,7 @@ class SqsMessageTest extends SqsTestBase {
         SendMessageBatchRequestEntry valid = createEntry("a", "m");
         for (SendMessageBatchRequestEntry.Builder invalid : List.of(
                 valid.toBuilder().delaySeconds(1),
-                valid.toBuilder().messageAttributes(Map.of("sqs:deduplicationId", createAttribute("String", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("sqs:sourceQueue", createAttribute("String", "v"))),
                 valid.toBuilder().messageAttributes(Map.of("AWS.name", createAttribute("String", "v"))),
                 valid.toBuilder().messageAttributes(Map.of("name", createAttribute("Number", "v"))),
                 valid.toBuilder().messageAttributes(Map.of("name", createAttribute("Binary", "v"))),
@@ -298,7 +298,10 @@ class SqsMessageTest extends SqsTestBase {
                     UUID.fromString(receiveMessage(url, "m").messageId()));
 
             String messageId = sendMessage(url, "g", "d", "m").messageId();
-            assertEquals("g", client.getTask("native.fifo", messageId, "g").getOrderingKey());
+            assertEquals(
+                    "g",
+                    client.getTask("native.fifo", "sqs/" + messageId + "/d", "g")
+                            .getOrderingKey());
         }
     }
 

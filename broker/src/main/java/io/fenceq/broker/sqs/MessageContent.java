@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * a colon, so none collides with the adapter's own headers.
  */
 final class MessageContent {
-    static final String DEDUPLICATION_ID_HEADER = "sqs:deduplicationId";
     static final String TRACE_HEADER = "sqs:traceHeader";
     static final String SOURCE_QUEUE_HEADER = "sqs:sourceQueue";
     static final String TRACE_ATTRIBUTE = "AWSTraceHeader";

@@ -32,7 +32,7 @@ final class QueueActions {
     /** Of a queue that is created with DeduplicationScope=messageGroup. Any other has one partition. */
     private static final int PARTITION_COUNT = 8;
 
-    /** A task key is a message ID, which no producer repeats. It is kept for retries and for the task's history. */
+    /** A task key contains a message ID, which no producer repeats. It is kept for retries and for the task's history. */
     private static final Duration TASK_KEY_RETENTION = Duration.ofHours(1);
 
     private static final String TAG_PREFIX = "sqs:tag:";

@@ -97,18 +97,16 @@ final class ReceiveAction {
 
     /**
      * Enqueues a copy and then completes the task. After a failure in between, the lease expires and the next receive
-     * repeats the move with the same task key. That key names the source task, so no other message can take it.
+     * repeats the move with the same task key.
      *
      * @return the task if the target refuses it for good, for example because the target has been deleted
      */
     private CompletableFuture<Optional<LeasedTask>> moveTask(LeasedTask task, String target) {
-        String messageId = ReceivedMessages.getMessageId(task);
         var copy = EnqueueTaskRequest.newBuilder()
                 .setQueue(target)
-                .setTaskKey(messageId + "/" + ReceivedMessages.formatTaskIdentity(task))
+                .setTaskKey(MessageKey.createDeadLetterKey(task).formatTaskKey())
                 .setPayload(task.getPayload())
                 .putAllHeaders(task.getHeadersMap())
-                .putHeaders(MessageContent.DEDUPLICATION_ID_HEADER, messageId)
                 .putHeaders(MessageContent.SOURCE_QUEUE_HEADER, task.getQueue());
         if (task.hasOrderingKey()) copy.setOrderingKey(task.getOrderingKey());
         return call.submitRequest(Request.newBuilder().setEnqueueTask(copy)).thenCompose(response -> {

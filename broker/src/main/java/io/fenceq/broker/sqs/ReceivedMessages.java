@@ -1,6 +1,5 @@
 package io.fenceq.broker.sqs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -13,16 +12,12 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts leased tasks to messages, including the tasks of native producers. */
 final class ReceivedMessages {
     private static final int SEQUENCE_NUMBER_DIGITS = 20;
     private static final String ENCODING_ATTRIBUTE = "fenceq.bodyEncoding";
-    private static final Pattern MESSAGE_ID_PATTERN = Pattern.compile("[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
     private final List<String> systemAttributeNames = new ArrayList<>();
     private final List<String> attributeSelectors;
@@ -38,17 +33,6 @@ final class ReceivedMessages {
         return Strings.padStart(Long.toUnsignedString(taskId), SEQUENCE_NUMBER_DIGITS, '0');
     }
 
-    /** Returns a UUID, which Spring Cloud AWS requires. The key of a task that the adapter enqueued begins with it. */
-    static String getMessageId(LeasedTask task) {
-        Matcher matcher = MESSAGE_ID_PATTERN.matcher(task.getTaskKey());
-        if (task.containsHeaders(MessageContent.DEDUPLICATION_ID_HEADER) && matcher.lookingAt()) return matcher.group();
-        return UUID.nameUUIDFromBytes(formatTaskIdentity(task).getBytes(UTF_8)).toString();
-    }
-
-    static String formatTaskIdentity(LeasedTask task) {
-        return task.getQueue() + "/" + task.getPartition() + "/" + task.getTaskId();
-    }
-
     Message convertTask(LeasedTask task) {
         Map<String, AttributeValue> attributes =
                 MessageContent.readAttributes(task.getHeadersMap(), attributeSelectors);
@@ -57,26 +41,24 @@ final class ReceivedMessages {
             body = Base64.getEncoder().encode(body);
             attributes.put(ENCODING_ATTRIBUTE, MessageContent.createTextValue(MessageContent.STRING_TYPE, "base64"));
         }
-        String messageId = getMessageId(task);
+        MessageKey key = MessageKey.readKey(task);
         return new Message(
-                messageId,
+                key.messageId(),
                 ReceiptActions.formatHandle(task),
-                new String(body, UTF_8),
+                new SqsModel.Utf8Text(body),
                 MessageContent.digestBody(body),
-                selectSystemAttributes(task, messageId),
+                selectSystemAttributes(task, key),
                 attributes.isEmpty() ? null : attributes,
                 MessageContent.digestAttributes(attributes));
     }
 
-    private @Nullable Map<String, String> selectSystemAttributes(LeasedTask task, String messageId) {
+    private @Nullable Map<String, String> selectSystemAttributes(LeasedTask task, MessageKey key) {
         if (systemAttributeNames.isEmpty()) return null;
         Map<String, String> attributes = new HashMap<>();
         attributes.put("ApproximateFirstReceiveTimestamp", Long.toString(System.currentTimeMillis()));
         attributes.put("ApproximateReceiveCount", Integer.toString(task.getAttempt()));
-        attributes.put(
-                "MessageDeduplicationId",
-                task.getHeadersOrDefault(MessageContent.DEDUPLICATION_ID_HEADER, task.getTaskKey()));
-        attributes.put("MessageGroupId", task.hasOrderingKey() ? task.getOrderingKey() : messageId);
+        attributes.put("MessageDeduplicationId", key.deduplicationId());
+        attributes.put("MessageGroupId", task.hasOrderingKey() ? task.getOrderingKey() : key.messageId());
         attributes.put("SenderId", SqsNames.ACCOUNT_ID);
         attributes.put("SentTimestamp", Long.toString(task.getEnqueuedAt()));
         attributes.put("SequenceNumber", formatSequenceNumber(task.getTaskId()));

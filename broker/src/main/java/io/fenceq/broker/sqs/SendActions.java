@@ -24,13 +24,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * SendMessage and its batch form. The task key is the message ID and not the deduplication ID, because the same
- * deduplication ID denotes a new message after 5 minutes, even while the first is queued (journal/sqs-adapter.md).
- */
+/** SendMessage and its batch form. */
 final class SendActions {
     private static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(5);
 
@@ -40,7 +36,8 @@ final class SendActions {
             // The SDKs compare the digests with their request, so a duplicate does not get those of the original.
             return new SendResult(
                     entry.id(),
-                    response.hasOriginal() ? response.getOriginal().getTaskKey() : task.getTaskKey(),
+                    MessageKey.parseMessageId(
+                            response.hasOriginal() ? response.getOriginal().getTaskKey() : task.getTaskKey()),
                     ReceivedMessages.formatSequenceNumber(response.getTaskId()),
                     bodyDigest,
                     MessageContent.digestAttributes(requireNonNullElse(entry.messageAttributes(), Map.of())),
@@ -121,20 +118,19 @@ final class SendActions {
 
         String deduplicationId = getDeduplicationId(config, entry, body);
         Map<String, String> headers = new HashMap<>();
-        headers.put(MessageContent.DEDUPLICATION_ID_HEADER, deduplicationId);
         MessageContent.writeAttributes(attributes, headers);
         writeSystemAttributes(requireNonNullElse(entry.messageSystemAttributes(), Map.of()), headers);
         var task = EnqueueTaskRequest.newBuilder()
                 .setQueue(config.queue())
-                .setTaskKey(UUID.randomUUID().toString())
+                .setTaskKey(MessageKey.createKey(deduplicationId).formatTaskKey())
                 .setOrderingKey(groupId)
                 .setPayload(UnsafeByteOperations.unsafeWrap(body))
-                .putAllHeaders(headers)
                 .setDelayMillis(config.delaySeconds() * 1000L)
                 .setDeduplication(Deduplication.newBuilder()
                         // Neither ID can contain a space.
                         .setId(config.hasMessageGroupScope() ? groupId + " " + deduplicationId : deduplicationId)
                         .setWindowMillis(DEDUPLICATION_WINDOW.toMillis()));
+        if (!headers.isEmpty()) task.putAllHeaders(headers);
         return new PendingMessage(entry, task.build(), MessageContent.digestBody(body), byteCount);
     }
 

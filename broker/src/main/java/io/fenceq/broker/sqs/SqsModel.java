@@ -1,6 +1,11 @@
 package io.fenceq.broker.sqs;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -118,10 +123,30 @@ final class SqsModel {
 
     record BatchResult(List<Object> successful, List<EntryFailure> failed) {}
 
+    /** A JSON string that is written from its bytes, without decoding them. */
+    static final class Utf8Text extends JsonSerializable.Base {
+        private final byte[] bytes;
+
+        Utf8Text(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        public void serialize(JsonGenerator json, SerializerProvider provider) throws IOException {
+            json.writeUTF8String(bytes, 0, bytes.length);
+        }
+
+        @Override
+        public void serializeWithType(JsonGenerator json, SerializerProvider provider, TypeSerializer types)
+                throws IOException {
+            serialize(json, provider);
+        }
+    }
+
     record Message(
             String messageId,
             String receiptHandle,
-            String body,
+            Utf8Text body,
             @JsonProperty("MD5OfBody") String bodyDigest,
             @Nullable Map<String, String> attributes,
             @Nullable Map<String, AttributeValue> messageAttributes,

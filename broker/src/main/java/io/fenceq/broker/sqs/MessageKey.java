@@ -1,0 +1,54 @@
+package io.fenceq.broker.sqs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import java.util.UUID;
+
+/**
+ * The task key of a message: {@code sqs/MESSAGE_ID/DEDUPLICATION_ID}. The deduplication ID alone cannot be the key,
+ * because it denotes a new message after 5 minutes, even while the first is queued (journal/sqs-adapter.md).
+ *
+ * @param messageId a UUID, which Spring Cloud AWS requires
+ */
+record MessageKey(String messageId, String deduplicationId) {
+    private static final String PREFIX = "sqs/";
+    private static final int SEPARATOR_INDEX = PREFIX.length() + 36;
+
+    static MessageKey createKey(String deduplicationId) {
+        return new MessageKey(UUID.randomUUID().toString(), deduplicationId);
+    }
+
+    /** Returns the key of a task's copy in a dead-letter queue. It is the same for each try, and for no other task. */
+    static MessageKey createDeadLetterKey(LeasedTask task) {
+        return new MessageKey(readKey(task).messageId, formatIdentity(task));
+    }
+
+    static MessageKey readKey(LeasedTask task) {
+        String taskKey = task.getTaskKey();
+        return isMessageKey(taskKey)
+                ? new MessageKey(parseMessageId(taskKey), taskKey.substring(SEPARATOR_INDEX + 1))
+                : new MessageKey(deriveMessageId(formatIdentity(task)), taskKey);
+    }
+
+    static String parseMessageId(String taskKey) {
+        return isMessageKey(taskKey) ? taskKey.substring(PREFIX.length(), SEPARATOR_INDEX) : deriveMessageId(taskKey);
+    }
+
+    String formatTaskKey() {
+        return PREFIX + messageId + "/" + deduplicationId;
+    }
+
+    /** False for the task of a native producer. */
+    private static boolean isMessageKey(String taskKey) {
+        return taskKey.startsWith(PREFIX) && taskKey.startsWith("/", SEPARATOR_INDEX);
+    }
+
+    private static String deriveMessageId(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
+    }
+
+    private static String formatIdentity(LeasedTask task) {
+        return task.getQueue() + "/" + task.getPartition() + "/" + task.getTaskId();
+    }
+}

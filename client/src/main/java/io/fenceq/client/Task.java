@@ -38,6 +38,11 @@ public final class Task {
         return task.getHeadersMap();
     }
 
+    /** The producer's W3C trace context, as "traceparent" and "tracestate"; empty if it gave no valid one. */
+    public Map<String, String> traceContext() {
+        return TraceHeaders.filterHeaders(headers());
+    }
+
     public int partition() {
         return task.getPartition();
     }

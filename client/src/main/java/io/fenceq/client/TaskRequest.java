@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 
 /** A task to enqueue. Immutable. */
 public final class TaskRequest {
@@ -38,6 +39,14 @@ public final class TaskRequest {
 
     public TaskRequest withHeader(String name, String value) {
         return new TaskRequest(task.toBuilder().putHeaders(name, value));
+    }
+
+    /**
+     * Passes the W3C trace context in {@code carrier}, its entries "traceparent" and "tracestate", to {@link
+     * Task#traceContext}. Other entries and invalid values are ignored.
+     */
+    public TaskRequest withTraceContext(Map<String, String> carrier) {
+        return new TaskRequest(task.toBuilder().putAllHeaders(TraceHeaders.filterHeaders(carrier)));
     }
 
     /** The task is not handed out before {@code delay} has passed, and holds its ordering key meanwhile. */

@@ -1,0 +1,146 @@
+package io.fenceq.cli;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceq.client.ClientOptions;
+import io.fenceq.client.ClientSecurity;
+import io.fenceq.client.FenceqClient;
+import io.fenceq.client.FenceqException;
+import io.fenceq.client.OrderingKeySuspendedException;
+import io.fenceq.client.Task;
+import io.fenceq.client.TaskFailedException;
+import io.fenceq.client.TaskRequest;
+import io.fenceq.client.Worker;
+import io.fenceq.client.WorkerOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+
+class JavaSdkScenarioTest extends SdkScenarios {
+    @Override
+    SdkDriver startDriver() {
+        return new JavaDriver();
+    }
+
+    private static final class JavaDriver extends SdkDriver {
+        private final Map<String, CompletableFuture<Void>> handlersByTaskKey = new ConcurrentHashMap<>();
+        private FenceqClient client;
+        private Worker worker;
+
+        @Override
+        void sendCommand(JsonNode command) {
+            var unused = execute(command).whenComplete((result, failure) -> {
+                String text = failure != null ? describeFailure(failure) : result instanceof String name ? name : "OK";
+                receiveEvent(JSON.createObjectNode()
+                        .put("id", command.get("id").asInt())
+                        .put("result", text));
+            });
+        }
+
+        private CompletableFuture<?> execute(JsonNode command) {
+            String queue = command.path("queue").asText();
+            switch (command.get("type").asText()) {
+                case "connect" -> client = connectClient(command);
+                case "enqueueTask" -> {
+                    return client.enqueueTaskAsync(queue, createTask(command))
+                            .thenApply(response -> response.getDuplicate() ? "DUPLICATE" : "OK");
+                }
+                case "resumeOrderingKey" ->
+                    client.resumeOrderingKey(queue, command.get("orderingKey").asText());
+                case "startWorker" -> {
+                    worker = client.startAsyncWorker(List.of(queue), createWorkerOptions(command), this::handleTask);
+                    return worker.whenConnected();
+                }
+                case "finishTask" -> finishTask(command);
+                case "shutdownWorker" -> {
+                    return worker.shutdown();
+                }
+                default -> throw new IllegalArgumentException("unknown command: " + command);
+            }
+            return CompletableFuture.completedFuture(null);
+        }
+
+        private static FenceqClient connectClient(JsonNode command) {
+            List<String> addresses = JSON.convertValue(command.get("addresses"), new TypeReference<>() {});
+            try {
+                return FenceqClient.connect(ClientOptions.of(addresses)
+                        .withPreferredAddress(addresses.get(0))
+                        .withCallTimeout(Duration.ofMillis(
+                                command.get("callTimeoutMillis").asLong()))
+                        .withSecurity(ClientSecurity.NONE
+                                .withTls(Path.of(command.get("tlsCaFile").asText()))
+                                .withTokenFile(Path.of(command.get("tokenFile").asText()))));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private static TaskRequest createTask(JsonNode command) {
+            return TaskRequest.of(
+                            command.get("taskKey").asText(),
+                            command.get("payload").asText())
+                    .withOrderingKey(command.get("orderingKey").asText())
+                    .withTraceContext(JSON.convertValue(command.get("traceContext"), new TypeReference<>() {}));
+        }
+
+        private static WorkerOptions createWorkerOptions(JsonNode command) {
+            return WorkerOptions.getDefaults()
+                    .withConcurrency(command.get("concurrency").asInt())
+                    .withLeaseDuration(
+                            Duration.ofMillis(command.get("leaseMillis").asLong()))
+                    .withAttemptTimeout(Duration.ofMillis(
+                            command.get("attemptTimeoutMillis").asLong()));
+        }
+
+        private CompletableFuture<Void> handleTask(Task task) {
+            var handler = new CompletableFuture<Void>();
+            handlersByTaskKey.put(task.taskKey(), handler);
+            ObjectNode event = JSON.createObjectNode()
+                    .put("taskKey", task.taskKey())
+                    .put("attempt", task.attempt())
+                    .put("taskId", String.valueOf(task.taskId()))
+                    .put("payload", task.payload().toStringUtf8())
+                    .put("idempotencyKey", task.idempotencyKey())
+                    .set("traceContext", JSON.valueToTree(task.traceContext()));
+            receiveEvent(event);
+            task.addCancellationListener(() -> {
+                receiveEvent(event.deepCopy().put("isCancelled", true));
+                handler.cancel(false);
+            });
+            return handler;
+        }
+
+        private void finishTask(JsonNode command) {
+            CompletableFuture<Void> handler =
+                    handlersByTaskKey.get(command.get("taskKey").asText());
+            switch (command.get("outcome").asText()) {
+                case "throw" -> handler.completeExceptionally(new IllegalStateException("declined"));
+                case "retryAfter" ->
+                    handler.completeExceptionally(TaskFailedException.retryAfter("declined", Duration.ofHours(1)));
+                case "permanent" -> handler.completeExceptionally(TaskFailedException.permanent("declined"));
+                default -> handler.complete(null);
+            }
+        }
+
+        private static String describeFailure(Throwable failure) {
+            if (failure instanceof CompletionException) return describeFailure(failure.getCause());
+            if (failure instanceof OrderingKeySuspendedException) return "SUSPENDED";
+            return failure instanceof FenceqException exception
+                    ? exception.getCode().name()
+                    : failure.toString();
+        }
+
+        @Override
+        public void close() {
+            if (worker != null) worker.abort();
+            client.close();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+import { createLinkOpener, type LinkOpener } from "./grpc-link.js";
+import { resolveClientOptions, resolveWorkerOptions } from "./options.js";
+import type { ClientOptions, ClientSettings, WorkerOptions } from "./options.js";
+import { Producer } from "./producer.js";
+import type { DeepPartial, EnqueueTaskResponse, Operation, Queue, QueueSettings } from "./protocol.js";
+import type { Request, Response, TaskStatus } from "./protocol.js";
+import type { TaskHandler } from "./task.js";
+import type { TaskRequest } from "./task-request.js";
+import { Worker } from "./worker.js";
+import { WorkerSession } from "./worker-session.js";
+
+/**
+ * Enqueues tasks, administers queues and starts workers; one client per process is enough. Calls share one connection,
+ * which opens at the first call and fails over between the brokers. A call is retried until it has a definite result
+ * or reaches the call timeout, and then rejects with a FenceqError.
+ */
+export class FenceqClient {
+  readonly #settings: ClientSettings;
+  readonly #openLink: LinkOpener;
+  readonly #producer: Producer;
+  readonly #workers = new Set<Worker>();
+  #closing?: Promise<void>;
+
+  private constructor(options: ClientOptions) {
+    this.#settings = resolveClientOptions(options);
+    this.#openLink = createLinkOpener(options, this.#settings.warn);
+    this.#producer = new Producer(this.#settings, this.#openLink);
+  }
+
+  /** A string lists brokers as host:port, separated by commas. */
+  static connect(options: string | ClientOptions): FenceqClient {
+    if (typeof options !== "string") return new FenceqClient(options);
+    return new FenceqClient({ addresses: options.split(",").map((address) => address.trim()) });
+  }
+
+  /**
+   * Resolves after the commit. Tasks with one ordering key and ordering group are committed in call order. If one
+   * fails, the later ones reject with OrderingKeySuspendedError until it is enqueued successfully or
+   * `resumeOrderingKey` is called.
+   */
+  enqueueTask(queue: string, task: TaskRequest): Promise<EnqueueTaskResponse> {
+    return this.#producer.enqueueTask(queue, task);
+  }
+
+  /**
+   * Accepts enqueues for `orderingKey` again after one to `queue` has failed. If its outcome was unknown, the failed
+   * task can still be committed, after later ones.
+   */
+  resumeOrderingKey(queue: string, orderingKey: string): void {
+    this.#producer.sequencer.resumeKey(queue, orderingKey);
+  }
+
+  resumeAllOrderingKeys(): void {
+    this.#producer.sequencer.resumeAllKeys();
+  }
+
+  /** Creates a queue, or confirms an identical one. */
+  createQueue(queue: string, orderingGroup: string, settings?: QueueSettings): Promise<Queue> {
+    return this.call("createQueue", { queue, orderingGroup, settings });
+  }
+
+  getQueue(queue: string): Promise<Queue> {
+    return this.call("getQueue", { queue });
+  }
+
+  /** `orderingKey` is needed to find a keyed task in a queue with several partitions. */
+  getTask(queue: string, taskKey: string, orderingKey?: string): Promise<TaskStatus> {
+    return this.call("getTask", { queue, taskKey, orderingKey });
+  }
+
+  /** Runs any operation of the API, with retries. An enqueue made this way is not ordered with other calls. */
+  async call<Name extends Operation>(
+    operation: Name,
+    request: DeepPartial<NonNullable<Request[Name]>> & object,
+  ): Promise<NonNullable<Response[Name]>> {
+    return (await this.#producer.call(operation, request))[operation] as NonNullable<Response[Name]>;
+  }
+
+  /** `queues` are names, or prefixes ending in "*". */
+  startWorker(queues: string | readonly string[], options: WorkerOptions, handler: TaskHandler): Worker {
+    if (this.#closing) throw new Error("the client is closed");
+    if (typeof handler !== "function") throw new TypeError("handler must be a function");
+    const queueList = [queues].flat();
+    if (queueList.length === 0) throw new RangeError("queues must not be empty");
+    const settings = resolveWorkerOptions(options);
+    const worker = new Worker(
+      (listener) => new WorkerSession(this.#settings, this.#openLink, queueList, settings, handler, listener),
+    );
+    this.#workers.add(worker);
+    const removeWorker = () => this.#workers.delete(worker);
+    worker.whenTerminated().then(removeWorker, removeWorker);
+    return worker;
+  }
+
+  /** Shuts down this client's workers, then waits for the result of every call. */
+  close(): Promise<void> {
+    this.#closing ??= Promise.all([...this.#workers].map((worker) => worker.shutdown())).then(() =>
+      this.#producer.shutdown(),
+    );
+    return this.#closing;
+  }
+}

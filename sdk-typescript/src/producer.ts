@@ -1,0 +1,107 @@
+import { BrokerConnection } from "./broker-connection.js";
+import { createCallError } from "./errors.js";
+import type { LinkOpener } from "./grpc-link.js";
+import { KeySequencer, PendingEnqueue } from "./key-sequencer.js";
+import type { ClientSettings } from "./options.js";
+import { createProblem, Request } from "./protocol.js";
+import type { EnqueueTaskResponse, Operation, Problem, Response } from "./protocol.js";
+import { RetryingCaller, type CallCallback } from "./retrying-caller.js";
+import { prepareTask, type TaskRequest } from "./task-request.js";
+import { getTimeMillis } from "./time.js";
+
+/** The calls of a client: their buffer, and their one connection. */
+export class Producer {
+  readonly sequencer: KeySequencer;
+  private readonly connection: BrokerConnection;
+  private readonly caller: RetryingCaller;
+  private pendingCallCount = 0;
+  private pendingBytes = 0;
+  private onTerminated?: () => void;
+
+  constructor(
+    private readonly settings: ClientSettings,
+    openLink: LinkOpener,
+  ) {
+    this.connection = new BrokerConnection(settings, openLink);
+    this.caller = new RetryingCaller(this.connection);
+    this.sequencer = new KeySequencer(this.caller);
+  }
+
+  enqueueTask(queue: string, request: TaskRequest): Promise<EnqueueTaskResponse> {
+    return new Promise((resolve, reject) => {
+      const { task, byteCount, refusal } = prepareTask(queue, request);
+      const overload = this.reserveBuffer(byteCount);
+      const enqueue = new PendingEnqueue(
+        task,
+        byteCount,
+        this.computeDeadlineMillis(),
+        (response) => {
+          resolve(response);
+          this.releaseBuffer(byteCount);
+        },
+        (error) => {
+          reject(error);
+          this.releaseBuffer(byteCount);
+        },
+      );
+      this.sequencer.add(enqueue, refusal ?? overload);
+    });
+  }
+
+  call(operation: Operation, fields: object): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      // The round trip copies the request, and throws for a value that would otherwise fail its whole frame.
+      const bytes = Request.encode(Request.create({ [operation]: fields })).finish();
+      const request = Request.decode(bytes);
+      if (request[operation] === undefined) throw new RangeError(`unknown operation: ${operation}`);
+      const refusal = this.reserveBuffer(bytes.length);
+      const callback: CallCallback = (response, mayBeApplied) => {
+        const queue = response.createQueue ?? response.getQueue;
+        if (queue) this.sequencer.groups.recordQueue(queue);
+        const isReadOnly = /^(get|list|search)/.test(operation);
+        if (response.problem) reject(createCallError(response.problem, mayBeApplied && !isReadOnly));
+        else resolve(response);
+        this.releaseBuffer(bytes.length);
+      };
+      const call = { operation, request, byteCount: bytes.length, deadlineMillis: this.computeDeadlineMillis() };
+      if (refusal) callback({ id: 0, problem: refusal }, false);
+      else this.caller.call(call, callback);
+    });
+  }
+
+  /** Closes the connection once every call has its result. */
+  shutdown(): Promise<void> {
+    return new Promise((resolve) => {
+      this.onTerminated = resolve;
+      this.terminateIfIdle();
+    });
+  }
+
+  private computeDeadlineMillis(): number {
+    return getTimeMillis() + this.settings.callTimeoutMillis;
+  }
+
+  /** Counts a call until `releaseBuffer`, and returns a problem if it exceeds a limit. */
+  private reserveBuffer(byteCount: number): Problem | undefined {
+    if (this.onTerminated) throw new Error("the client is closed");
+    this.pendingCallCount++;
+    this.pendingBytes += byteCount;
+    const { maxPendingCalls, maxPendingBytes } = this.settings;
+    const isFull = this.pendingCallCount > maxPendingCalls || this.pendingBytes > maxPendingBytes;
+    if (!isFull || this.pendingCallCount === 1) return undefined;
+    const limits = `maxPendingCalls=${maxPendingCalls}, maxPendingBytes=${maxPendingBytes}`;
+    return createProblem("OVERLOADED", `the client's buffer is full: ${limits}`);
+  }
+
+  private releaseBuffer(byteCount: number): void {
+    this.pendingCallCount--;
+    this.pendingBytes -= byteCount;
+    this.terminateIfIdle();
+  }
+
+  private terminateIfIdle(): void {
+    if (!this.onTerminated || this.pendingCallCount > 0) return;
+    this.connection.close();
+    this.onTerminated();
+  }
+}

@@ -1,0 +1,14 @@
+import type { ErrorCode, Problem, Request, Response } from "./generated/fenceq/v1/fenceq.js";
+
+export * from "./generated/fenceq/v1/fenceq.js";
+
+/** The name of a request's field, which is also the name of its result's field. */
+export type Operation = Exclude<keyof Request, "id">;
+
+export function createProblem(code: ErrorCode, detail: string): Problem {
+  return { code, detail, retryable: code === "OVERLOADED" || code === "UNAVAILABLE" || code === "OUTCOME_UNKNOWN" };
+}
+
+export function createProblemResponse(code: ErrorCode, detail: string): Response {
+  return { id: 0, problem: createProblem(code, detail) };
+}

@@ -1,0 +1,68 @@
+import type { BrokerConnection, Exchange } from "./broker-connection.js";
+import { createProblem, type Operation, type Problem, type Request, type Response } from "./protocol.js";
+import { RetryPolicy } from "./retry-policy.js";
+import { getTimeMillis, schedule } from "./time.js";
+
+export interface Call {
+  readonly operation: Operation;
+  readonly request: Request;
+  readonly byteCount: number;
+  readonly deadlineMillis: number;
+}
+
+/**
+ * Receives the last response. If any task of an EnqueueTasks request was refused, it is that problem. `mayBeApplied`
+ * tells whether some try was applied or may still be, although `response` is a problem.
+ */
+export type CallCallback = (response: Response, mayBeApplied: boolean) => void;
+
+/** Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline. */
+export class RetryingCaller {
+  private readonly retryPolicy = new RetryPolicy();
+
+  constructor(private readonly connection: BrokerConnection) {}
+
+  call(call: Call, callback: CallCallback): void {
+    let retryCount = 0;
+    let mayBeApplied = false;
+    const onResponse = (response: Response, isStreamLost: boolean) => {
+      const problem = findProblem(call, response);
+      if (!problem) {
+        this.retryPolicy.recordSuccess();
+        callback(response, true);
+        return;
+      }
+      mayBeApplied ||= problem.code === "OUTCOME_UNKNOWN" || isPartlyApplied(response);
+      // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
+      const isUnsafe = mayBeApplied && call.operation.startsWith("repair");
+      if (problem.retryable && !isUnsafe) {
+        const delayMillis = isStreamLost ? 0 : this.retryPolicy.reserveRetryDelayMillis(retryCount++);
+        if (getTimeMillis() + delayMillis < call.deadlineMillis) {
+          exchange.deadlineMillis = call.deadlineMillis;
+          if (isStreamLost) this.connection.send(exchange);
+          else schedule(delayMillis, () => this.connection.send(exchange));
+          return;
+        }
+      }
+      callback({ id: 0, problem }, mayBeApplied);
+    };
+    const { request, byteCount, deadlineMillis } = call;
+    const exchange: Exchange = { request, byteCount, deadlineMillis, onResponse };
+    this.connection.send(exchange);
+  }
+}
+
+function findProblem({ operation, request }: Call, response: Response): Problem | undefined {
+  if (response.problem) return response.problem;
+  const results = response.enqueueTasks?.results;
+  const refused = results?.find((result) => !result.task);
+  const isComplete = response[operation] !== undefined && results?.length === request.enqueueTasks?.tasks.length;
+  if (isComplete && !refused) return undefined;
+  return refused?.problem ?? createProblem("OUTCOME_UNKNOWN", `the response has no result for ${operation}`);
+}
+
+function isPartlyApplied(response: Response): boolean {
+  return (
+    response.enqueueTasks?.results.some(({ task, problem }) => task ?? problem?.code === "OUTCOME_UNKNOWN") ?? false
+  );
+}

@@ -1,0 +1,70 @@
+import { createProblem, type EnqueueTaskRequest, type Problem } from "./protocol.js";
+import { filterTraceContext, type TraceContext } from "./trace-context.js";
+
+export interface TaskRequest {
+  /** Identifies the task: enqueueing it again creates no second task. */
+  taskKey: string;
+  /** A string is encoded as UTF-8. Bytes are copied. */
+  payload: Uint8Array | string;
+  /** Tasks with one ordering key, in all queues of an ordering group, are handled one at a time and in order. */
+  orderingKey?: string;
+  headers?: Readonly<Record<string, string>>;
+  /** The task is not handed out before this delay has passed, and holds its ordering key meanwhile. */
+  delayMillis?: number;
+  traceContext?: TraceContext;
+}
+
+/** Exceeds the tags, lengths and numbers of an encoded task, or of one header. */
+const FIELD_OVERHEAD_BYTES = 64;
+
+export interface PreparedTask {
+  task: EnqueueTaskRequest;
+  /** An upper bound on the encoded size. */
+  byteCount: number;
+  refusal?: Problem;
+}
+
+/** Copies `request`. An invalid one gets a refusal instead of an exception, so that it suspends its ordering key. */
+export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
+  const { taskKey, orderingKey, delayMillis = 0 } = request;
+  const headers = new Map<string, string>();
+  const task: EnqueueTaskRequest = {
+    queue,
+    taskKey,
+    orderingKey,
+    payload: undefined,
+    headers,
+    delayMillis,
+    runAt: 0,
+    deduplication: undefined,
+  };
+  try {
+    if (!Number.isSafeInteger(delayMillis)) throw new TypeError(`delayMillis must be an integer: ${delayMillis}`);
+    task.payload = copyPayload(request.payload);
+    let byteCount = FIELD_OVERHEAD_BYTES + task.payload.length + measureText("queue", queue);
+    byteCount += measureText("taskKey", taskKey);
+    if (orderingKey !== undefined) byteCount += measureText("orderingKey", orderingKey);
+    const traceHeaders = request.traceContext && filterTraceContext(request.traceContext);
+    for (const [name, value] of Object.entries({ ...request.headers, ...traceHeaders })) {
+      byteCount += FIELD_OVERHEAD_BYTES + measureText("a header name", name) + measureText("a header value", value);
+      headers.set(name, value);
+    }
+    return { task, byteCount };
+  } catch (error) {
+    return { task, byteCount: 0, refusal: createProblem("INVALID_ARGUMENT", (error as Error).message) };
+  }
+}
+
+function copyPayload(payload: unknown): Buffer {
+  if (typeof payload === "string") return Buffer.from(payload);
+  if (ArrayBuffer.isView(payload))
+    return Buffer.from(new Uint8Array(payload.buffer, payload.byteOffset, payload.byteLength));
+  throw new TypeError(`payload must be a string or a Uint8Array, but has the type ${typeof payload}`);
+}
+
+function measureText(name: string, text: unknown): number {
+  if (typeof text !== "string") throw new TypeError(`${name} must be a string, but has the type ${typeof text}`);
+  // UTF-8 replaces an unpaired surrogate, which would make distinct keys equal.
+  if (!text.isWellFormed()) throw new TypeError(`${name} has an unpaired surrogate`);
+  return Buffer.byteLength(text);
+}

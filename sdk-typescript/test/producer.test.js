@@ -1,0 +1,107 @@
+// What the shared scenarios cannot reach: input that only JavaScript allows, and a broker that follows a script.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as waitForIteration } from "node:timers/promises";
+import { FenceqClient, OrderingKeySuspendedError } from "fenceq";
+import { resolveClientOptions } from "../dist/options.js";
+import { Producer } from "../dist/producer.js";
+import { createProblem, ServerFrame } from "../dist/protocol.js";
+
+/** Returns a producer whose requests stay in `requests` until the test responds. */
+function createScriptedProducer(context, options = {}) {
+  const requests = [];
+  let listener;
+  const receiveFrame = (frame) => listener.onFrame(ServerFrame.create(frame));
+  const producer = new Producer(resolveClientOptions({ addresses: ["broker:7400"], ...options }), (_, linkListener) => {
+    listener = linkListener;
+    queueMicrotask(() => receiveFrame({}));
+    return { send: (frame) => requests.push(...frame.requests), close() {} };
+  });
+  context.after(() => producer.shutdown());
+  return {
+    producer,
+    async takeRequest() {
+      while (requests.length === 0) await waitForIteration();
+      return requests.shift();
+    },
+    respond: (request, result) => receiveFrame({ responses: [{ id: request.id, ...result }] }),
+  };
+}
+
+function createTask(taskKey, fields) {
+  return { taskKey, orderingKey: "account-7", payload: "", ...fields };
+}
+
+const INVALID_FIELDS = [
+  { payload: { cents: 1250 } },
+  { payload: undefined },
+  { taskKey: 81 },
+  { taskKey: "\ud800" },
+  { delayMillis: NaN },
+  { headers: { retries: 3 } },
+];
+for (const fields of INVALID_FIELDS) {
+  test(`an enqueue with ${JSON.stringify(fields)} is refused and suspends its key`, async (context) => {
+    const { producer } = createScriptedProducer(context);
+    await Promise.all([
+      assert.rejects(producer.enqueueTask("payments", createTask("charge", fields)), { code: "INVALID_ARGUMENT" }),
+      assert.rejects(producer.enqueueTask("payments", createTask("refund")), OrderingKeySuspendedError),
+    ]);
+  });
+}
+
+test("a retry sends the payload as it was at the call", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const payload = Buffer.from("12.50");
+  const result = producer.enqueueTask("payments", createTask("charge", { payload }));
+  payload.fill("9");
+  respond(await takeRequest(), { problem: createProblem("OVERLOADED", "") });
+  const retry = await takeRequest();
+  respond(retry, { enqueueTask: { taskId: "18446744073709551615" } });
+  assert.equal(retry.enqueueTask.payload.toString(), "12.50");
+  assert.equal((await result).taskId, "18446744073709551615");
+});
+
+test("waiting tasks of a key share a request, and get their own results if it is refused", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const results = Promise.allSettled(["a", "b", "c", "d"].map((key) => producer.enqueueTask("q", createTask(key))));
+  const conflict = { problem: createProblem("TASK_KEY_CONFLICT", "") };
+  respond(await takeRequest(), { enqueueTask: {} });
+  const batch = await takeRequest();
+  respond(batch, { enqueueTasks: { results: [conflict, conflict, conflict] } });
+  respond(await takeRequest(), { enqueueTask: {} });
+  respond(await takeRequest(), conflict);
+  assert.equal(batch.enqueueTasks.tasks.length, 3);
+  const codes = (await results).map((result) => result.reason?.code);
+  assert.deepEqual(codes, [undefined, undefined, "TASK_KEY_CONFLICT", "UNAVAILABLE"]);
+});
+
+test("a call beyond maxPendingCalls fails at once", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context, { maxPendingCalls: 1 });
+  const first = producer.enqueueTask("payments", { taskKey: "a", payload: "" });
+  const second = assert.rejects(producer.enqueueTask("payments", { taskKey: "b", payload: "" }), {
+    code: "OVERLOADED",
+  });
+  respond(await takeRequest(), { enqueueTask: {} });
+  await Promise.all([first, second]);
+});
+
+test("a repair is not repeated after an unknown outcome", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const repair = producer.call("repairTask", { queue: "payments", taskKey: "charge", action: "RETRY" });
+  respond(await takeRequest(), { problem: createProblem("OUTCOME_UNKNOWN", "") });
+  await assert.rejects(repair, { isOutcomeUnknown: true });
+});
+
+test("invalid options and calls are refused before any connection", async () => {
+  const addresses = ["localhost:7400"];
+  assert.throws(() => FenceqClient.connect("localhost"), /host:port/);
+  assert.throws(() => FenceqClient.connect({ addresses, token: "secret\nvalue" }), /^(?!.*secret).*ID\.SECRET/);
+  assert.throws(() => FenceqClient.connect({ addresses, tlsCaFile: "package.json" }), /PEM/);
+  const client = FenceqClient.connect({ addresses });
+  assert.throws(() => client.startWorker("payments", { concurrency: 0 }, () => {}), /concurrency/);
+  await assert.rejects(client.call("dropQueue", {}), /unknown operation/);
+  await assert.rejects(client.call("listQueues", { pageSize: -1 }), /uint32/);
+  await client.close();
+  await assert.rejects(client.enqueueTask("payments", createTask("charge")), /closed/);
+});

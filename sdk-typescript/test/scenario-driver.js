@@ -1,0 +1,70 @@
+// Runs the commands of the shared SDK scenarios (SdkScenarios.java), which arrive as lines of JSON.
+import { createInterface } from "node:readline";
+import { FenceqClient, OrderingKeySuspendedError, TaskFailedError } from "fenceq";
+
+const FAILURES = {
+  throw: new Error("declined"),
+  retryAfter: TaskFailedError.retryAfter("declined", 3_600_000),
+  permanent: TaskFailedError.permanent("declined"),
+};
+
+const handlersByTaskKey = new Map();
+let client;
+let worker;
+
+function emitEvent(event) {
+  console.log(JSON.stringify(event));
+}
+
+function handleTask(task) {
+  const { taskKey, attempt, idempotencyKey, traceContext } = task;
+  const event = {
+    taskKey,
+    attempt,
+    idempotencyKey,
+    traceContext,
+    taskId: `${task.taskId}`,
+    payload: `${task.payload}`,
+  };
+  emitEvent(event);
+  return new Promise((resolve, reject) => {
+    handlersByTaskKey.set(taskKey, { resolve, reject });
+    task.signal.addEventListener("abort", () => {
+      emitEvent({ ...event, isCancelled: true });
+      reject(task.signal.reason);
+    });
+  });
+}
+
+const COMMANDS = {
+  async connect(options) {
+    client = FenceqClient.connect({ ...options, preferredAddress: options.addresses[0] });
+  },
+  async enqueueTask(task) {
+    return (await client.enqueueTask(task.queue, task)).duplicate ? "DUPLICATE" : "OK";
+  },
+  async resumeOrderingKey({ queue, orderingKey }) {
+    client.resumeOrderingKey(queue, orderingKey);
+  },
+  async startWorker(options) {
+    worker = client.startWorker(options.queue, options, handleTask);
+    await worker.whenConnected();
+  },
+  async finishTask({ taskKey, outcome }) {
+    const { resolve, reject } = handlersByTaskKey.get(taskKey);
+    if (outcome in FAILURES) reject(FAILURES[outcome]);
+    else resolve();
+  },
+  async shutdownWorker() {
+    await worker.shutdown();
+  },
+};
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const command = JSON.parse(line);
+  COMMANDS[command.type](command)
+    .catch((error) => (error instanceof OrderingKeySuspendedError ? "SUSPENDED" : (error.code ?? error.stack)))
+    .then((result = "OK") => emitEvent({ id: command.id, result }));
+}
+await worker?.abort();
+await client.close();

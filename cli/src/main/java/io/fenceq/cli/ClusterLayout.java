@@ -36,13 +36,18 @@ final class ClusterLayout {
             addressByStoreName.put(ClusterNode.STORE_ROLE + "-" + index, formatAddress(firstStorePort + index));
         }
 
-        List<String> javaCommand = NodeJvm.createJavaCommand(options.brokerCount() + options.storeCount());
+        int nodeCount = options.brokerCount() + options.storeCount();
+        List<String> brokerJava = NodeJvm.createJavaCommand(nodeCount, ClusterNode.BROKER_ROLE);
+        List<String> storeJava = NodeJvm.createJavaCommand(nodeCount, ClusterNode.STORE_ROLE);
+        // Each thread has its own wake-ups, so threads beyond the node's share of the cores only cost CPU.
+        int clientThreadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / nodeCount / 2);
         Path directory = options.dataDirectory();
         List<ClusterNode> nodes = new ArrayList<>();
         for (int index = 0; index < options.brokerCount(); index++) {
             String name = ClusterNode.BROKER_ROLE + "-" + index;
             String httpAddress = formatAddress(basePort + index);
-            List<String> command = createCommand(javaCommand, directory, ClusterNode.BROKER_ROLE, name);
+            List<String> command = createCommand(brokerJava, directory, ClusterNode.BROKER_ROLE, name);
+            command.add("--client-threads=" + clientThreadCount);
             command.add("--listen=" + httpAddress);
             command.add("--peer-listen=" + formatAddress(firstPeerPort + index));
             if (options.databaseUrl() == null) {
@@ -58,7 +63,7 @@ final class ClusterLayout {
                 addressByStoreName.entrySet().stream().map(Object::toString).collect(Collectors.joining(","));
         addressByStoreName.forEach((name, address) -> {
             String storeDirectory = directory.resolve(name).toString();
-            List<String> command = createCommand(javaCommand, directory, ClusterNode.STORE_ROLE, name);
+            List<String> command = createCommand(storeJava, directory, ClusterNode.STORE_ROLE, name);
             command.add("--data-dir=" + storeDirectory);
             command.add("--nodes=" + storeNodes);
             addTimeoutOptions(command, options);

@@ -17,12 +17,16 @@ import java.util.stream.Collectors;
 /** The JVM of a node that shares this machine with others: jvm.options, and a share of the cores and memory. */
 final class NodeJvm {
     private static final long MIN_HEAP_MEBIBYTES = 512;
-    private static final long MAX_HEAP_MEBIBYTES = 4096;
+    private static final long MAX_BROKER_HEAP_MEBIBYTES = 3072;
+    /** With RocksDB's memory, a store node then stays under 4 GiB. */
+    private static final long MAX_STORE_HEAP_MEBIBYTES = 1280;
+
+    private static final int MAX_COLLECTOR_THREADS = 8;
 
     private NodeJvm() {}
 
     /** Returns the command that runs {@link FenceqCommand} as one of {@code nodeCount} nodes, from any directory. */
-    static List<String> createJavaCommand(int nodeCount) throws IOException {
+    static List<String> createJavaCommand(int nodeCount, String role) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         for (String line : Resources.readLines(Resources.getResource(NodeJvm.class, "jvm.options"), UTF_8)) {
@@ -32,21 +36,24 @@ final class NodeJvm {
         List<String> userOptions = Splitter.on(CharMatcher.whitespace())
                 .omitEmptyStrings()
                 .splitToList(System.getenv().getOrDefault("FENCEQ_JAVA_OPTIONS", ""));
-        int coresPerNode = Runtime.getRuntime().availableProcessors() / nodeCount;
-        // A concurrent collector needs spare cores, and cannot use the class archive. See journal/jvm-options.md.
-        boolean usesZgc = coresPerNode >= 2 && userOptions.stream().noneMatch(option -> option.matches("-XX:.Use.+GC"));
-        if (usesZgc) {
-            command.addAll(List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch"));
-        } else {
-            for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
-                if (option.startsWith("-XX:SharedArchiveFile=")) command.add(option);
-            }
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int coresPerNode = coreCount / nodeCount;
+        for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+            if (option.startsWith("-XX:SharedArchiveFile=")) command.add(option);
         }
+        // Nearly all objects die within milliseconds, so a large young generation has rare and short pauses, and the
+        // barriers of a concurrent collector would cost more. See journal/jvm-options.md.
+        if (userOptions.stream().noneMatch(option -> option.matches("-XX:.Use.+GC"))) {
+            command.addAll(List.of("-XX:+UseParallelGC", "-XX:NewRatio=1"));
+            command.add("-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTOR_THREADS, Math.max(2, coreCount / 3)));
+        }
+        boolean reservesHeap = coresPerNode >= 2;
+        if (reservesHeap) command.add("-XX:+AlwaysPreTouch");
+        if (reservesHeap && System.getProperty("os.name").equals("Linux")) command.add("-XX:+UseTransparentHugePages");
         if (userOptions.stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {
-            long heapMebibytes = computeHeapMebibytes(nodeCount);
+            long heapMebibytes = computeHeapMebibytes(nodeCount, role);
             command.add("-Xmx" + heapMebibytes + "m");
-            command.add("-Xms" + heapMebibytes / (usesZgc ? 2 : 4) + "m");
-            if (usesZgc) command.add("-XX:SoftMaxHeapSize=" + heapMebibytes / 2 + "m");
+            command.add("-Xms" + heapMebibytes / (reservesHeap ? 1 : 4) + "m");
         }
         // With less than a core per node, the optimizing compiler would take most of the CPU for the first minutes.
         if (coresPerNode == 0) command.add("-XX:TieredStopAtLevel=1");
@@ -61,9 +68,10 @@ final class NodeJvm {
         return command;
     }
 
-    private static long computeHeapMebibytes(int nodeCount) {
+    private static long computeHeapMebibytes(int nodeCount, String role) {
+        long maxMebibytes = role.equals(ClusterNode.STORE_ROLE) ? MAX_STORE_HEAP_MEBIBYTES : MAX_BROKER_HEAP_MEBIBYTES;
         long memoryMebibytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return Math.max(MIN_HEAP_MEBIBYTES, Math.min(MAX_HEAP_MEBIBYTES, memoryMebibytes / 2 / nodeCount));
+        return Math.max(MIN_HEAP_MEBIBYTES, Math.min(maxMebibytes, memoryMebibytes / 2 / nodeCount));
     }
 }

@@ -148,7 +148,7 @@ class ClusterCommandTest {
     }
 
     private static Outcome runCommand(String... arguments) throws Exception {
-        List<String> command = new ArrayList<>(NodeJvm.createJavaCommand(Integer.MAX_VALUE));
+        List<String> command = new ArrayList<>(NodeJvm.createJavaCommand(Integer.MAX_VALUE, ClusterNode.BROKER_ROLE));
         command.addAll(List.of(arguments));
         return runProcess(command);
     }

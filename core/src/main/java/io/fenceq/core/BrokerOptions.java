@@ -43,7 +43,7 @@ public record BrokerOptions(
         return new BrokerOptions(
                 MAX_ID_BLOCK_SIZE,
                 1 << 20,
-                2,
+                4,
                 heapBytes / 16,
                 1024,
                 (int) (heapBytes / 4096),

@@ -8,7 +8,6 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -17,19 +16,12 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Creates the event loops that connections run on: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
-
-    /**
-     * How long a loop runs queued tasks before it returns to its sockets and timers; Netty checks it every 64 tasks. With
-     * Netty's default of 1 s, a steady supply of tasks delays flushes, replies and heartbeats by that long.
-     */
-    private static final long TASK_QUANTUM_MILLIS = 1;
 
     private EventLoops() {}
 
@@ -43,13 +35,7 @@ public final class EventLoops {
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName), handlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new SingleThreadIoEventLoop(
-                        this,
-                        executor,
-                        factory,
-                        Integer.MAX_VALUE,
-                        RejectedExecutionHandlers.reject(),
-                        TASK_QUANTUM_MILLIS);
+                return new PacedEventLoop(this, executor, factory);
             }
         };
     }

@@ -125,21 +125,21 @@ public final class Shard {
 
     @Nullable
     QueuePartition findPartition(long queueId) {
-        return partitionsByQueueId.get(queueId);
+        return partitionsByQueueId.get(spreadBits(queueId));
     }
 
     /** Returns the partition of an unfinished or dead-lettered task. */
     QueuePartition getPartition(TaskRow task) {
-        return requireNonNull(partitionsByQueueId.get(task.record.getQueueId()));
+        return requireNonNull(findPartition(task.record.getQueueId()));
     }
 
     void addPartition(QueuePartition partition) {
-        partitionsByQueueId.put(partition.getQueueId(), partition);
+        partitionsByQueueId.put(spreadBits(partition.getQueueId()), partition);
         if (isLoaded) listener.onPartitionAdded(partition);
     }
 
     void removePartition(QueuePartition partition) {
-        partitionsByQueueId.remove(partition.getQueueId());
+        partitionsByQueueId.remove(spreadBits(partition.getQueueId()));
         partition.onEvicted();
         if (isLoaded) listener.onPartitionRemoved(partition);
     }
@@ -151,6 +151,11 @@ public final class Shard {
     void resume(Operation operation) {
         if (operation instanceof EnqueueOperation) runEnqueues();
         else if (runOperation(operation)) waitingOperations.remove(operation);
+    }
+
+    /** A bijection. The queue IDs of one shard tend to differ by multiples of the shard count, and would share a bucket. */
+    private static long spreadBits(long queueId) {
+        return queueId * 0x9e3779b97f4a7c15L;
     }
 
     private boolean runOperation(Operation operation) {

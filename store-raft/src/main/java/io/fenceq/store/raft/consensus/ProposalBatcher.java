@@ -24,7 +24,7 @@ final class ProposalBatcher<R> {
     static final byte CHECKSUM_ENTRY = 2;
 
     private static final int MAX_ENTRIES_IN_FLIGHT = 3;
-    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 

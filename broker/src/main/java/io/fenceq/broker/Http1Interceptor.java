@@ -21,7 +21,6 @@ final class Http1Interceptor extends ChannelInboundHandlerAdapter {
             // The class is not public.
             if (handler.getClass().getSimpleName().equals("HttpServerCodec")) {
                 pipeline.addAfter(name, null, new Http1Interceptor());
-                pipeline.addAfter(name, null, new HeaderFlushSuppressor());
             }
         });
     }

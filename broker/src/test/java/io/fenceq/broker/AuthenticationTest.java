@@ -203,6 +203,15 @@ class AuthenticationTest {
         }
     }
 
+    @Test
+    void readsExpiryWithSpaceAndOffset() throws Exception {
+        writeTokens(ADMIN.token().withExpiry(Instant.parse("2030-01-01T00:00:00Z")));
+        Files.writeString(tokensFile, Files.readString(tokensFile).replace("T00:00:00Z", " 05:30:00+05:30"));
+        Token token = TokenFile.readTokens(tokensFile).get(0);
+        assertFalse(token.hasExpired(Instant.parse("2029-12-31T23:59:59Z")));
+        assertTrue(token.hasExpired(Instant.parse("2030-01-01T00:00:00Z")));
+    }
+
     private String fetchStatusCode(String path, String host, String headers) throws IOException {
         try (Socket socket = new Socket()) {
             socket.connect(broker.getSocketAddress());

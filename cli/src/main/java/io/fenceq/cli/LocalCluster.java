@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,10 @@ public final class LocalCluster implements AutoCloseable {
         for (String role : List.of(ClusterNode.BROKER_ROLE, ClusterNode.STORE_ROLE)) {
             List<ProcessHandle> processes = findProcesses(dataDirectory, file.findNodes(role));
             NodeProcesses.stopProcesses(processes);
+            // An exiting process loses its command before it releases its files, which the next start needs.
+            while (!Collections.disjoint(processes, findProcesses(dataDirectory, file.findNodes(role)))) {
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
             stoppedCount += processes.size();
         }
         return stoppedCount;

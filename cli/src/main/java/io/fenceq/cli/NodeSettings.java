@@ -118,7 +118,8 @@ final class NodeSettings implements IParameterPreprocessor {
         } catch (JsonProcessingException e) {
             JsonLocation location = e.getLocation();
             throw new IOException(
-                    path + " is not valid YAML" + (location == null ? "" : " near line " + location.getLineNr()));
+                    path + " is not valid YAML" + (location == null ? "" : " near line " + location.getLineNr())
+                            + "; indent with spaces, and quote a value that starts with [ { or *");
         }
         // An empty list is the same as no setting.
         valueByOption.values().removeIf(String::isEmpty);

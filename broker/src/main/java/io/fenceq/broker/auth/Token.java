@@ -112,7 +112,7 @@ public record Token(
 
     static Instant parseExpiry(@Nullable String expiresAt) {
         try {
-            return expiresAt == null ? Instant.MAX : Instant.parse(expiresAt);
+            return expiresAt == null ? Instant.MAX : Instant.parse(expiresAt.replace(' ', 'T'));
         } catch (DateTimeParseException e) {
             throw new IllegalArgumentException("expiresAt must have the form 2030-12-31T23:59:59Z", e);
         }

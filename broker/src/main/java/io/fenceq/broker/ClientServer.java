@@ -52,7 +52,7 @@ final class ClientServer {
         ServerBuilder builder = configureConnections(openPort(socketAddress, security.transport(), budgets))
                 .decorator(accessControl::serveAuthenticated)
                 .decorator(new OriginPolicy(config, security));
-        addServices(builder, new Monitoring(coreLoop, streamApi::getStreamCount, budgets), budgets.input());
+        addServices(builder, new Monitoring(coreLoop, streamApi::getStreamCount, budgets, security), budgets.input());
         server = builder.build();
         try {
             server.start().join();
@@ -144,6 +144,7 @@ final class ClientServer {
 
         new SqsEndpoint(coreAccess, accessControl).addRoutes(builder, inputBudget);
 
+        Dashboard.addServices(builder);
         addPage(builder, "/healthz", monitoring::serveLiveness);
         addPage(builder, "/readyz", monitoring::serveReadiness);
         addPage(builder, "/metrics", () -> {

@@ -16,12 +16,12 @@ import java.util.List;
  * Writes a protobuf message as the JSON of the HTTP API. Unlike the canonical protobuf mapping, it writes int64 as a
  * number, bytes as text where they are UTF-8, and enum values in lower camel case.
  */
-final class JsonWriter {
+public final class JsonWriter {
     private static final JsonFactory FACTORY = new JsonFactory();
 
     private JsonWriter() {}
 
-    static byte[] writeMessage(Message message) {
+    public static byte[] writeMessage(Message message) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
             writeObject(json, message);

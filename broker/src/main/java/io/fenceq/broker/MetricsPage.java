@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import io.fenceq.broker.auth.TokenRegistry;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerStatus;
 import io.fenceq.core.CoreMetrics;
@@ -12,6 +13,7 @@ import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.StoreReplica;
 import io.fenceq.protocol.v1.TaskCounts;
+import io.fenceq.transport.TransportSecurity;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -61,6 +63,24 @@ final class MetricsPage {
             addHistogram(latency, histogram.getCounts(), histogram.getSumSeconds());
         }
         core.getReplicas().forEach(this::addReplica);
+    }
+
+    void addSecurity(BrokerSecurity security) {
+        TokenRegistry tokens = security.tokens();
+        if (tokens != null) addReloadGauge("tokens", tokens.isReloadFailing());
+        TransportSecurity transport = security.transport();
+        if (!transport.usesTls()) return;
+        addReloadGauge("certificates", transport.isReloadFailing());
+        addGauge(
+                "fenceq_certificate_expiry_timestamp_seconds",
+                "The end of the validity of this broker's certificate.",
+                transport
+                        .getCredentials()
+                        .getCertificateChain()
+                        .get(0)
+                        .getNotAfter()
+                        .toInstant()
+                        .getEpochSecond());
     }
 
     void addBacklog(Backlog backlog) {
@@ -117,6 +137,15 @@ final class MetricsPage {
             throw new UncheckedIOException(e);
         }
         return HttpResponse.of(HttpStatus.OK, MediaType.parse(writer.getContentType()), output.toByteArray());
+    }
+
+    private void addReloadGauge(String kind, boolean isFailing) {
+        addGauge(
+                "fenceq_credentials_reload_failing",
+                "1 if changed files cannot be loaded, so that the previous ones stay in use.",
+                isFailing ? 1 : 0,
+                "kind",
+                kind);
     }
 
     private void addReplica(StoreReplica replica) {

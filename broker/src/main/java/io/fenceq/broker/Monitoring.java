@@ -17,8 +17,10 @@ final class Monitoring {
     private final CoreLoop coreLoop;
     private final IntSupplier streamCount;
     private final BufferBudgets budgets;
+    private final BrokerSecurity security;
 
-    Monitoring(CoreLoop coreLoop, IntSupplier streamCount, BufferBudgets budgets) {
+    Monitoring(CoreLoop coreLoop, IntSupplier streamCount, BufferBudgets budgets, BrokerSecurity security) {
+        this.security = security;
         this.budgets = budgets;
         this.coreLoop = coreLoop;
         this.streamCount = streamCount;
@@ -67,6 +69,7 @@ final class Monitoring {
                 "fenceq_client_output_bytes",
                 "Bytes that client streams have not read.",
                 budgets.output().getUsedBytes());
+        page.addSecurity(security);
         BrokerCore core = coreLoop.getCore();
         if (core == null) {
             onPage.accept(page);

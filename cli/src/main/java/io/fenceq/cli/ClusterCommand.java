@@ -12,8 +12,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "cluster",
-        description = "Start or stop a cluster on this machine.",
-        subcommands = {ClusterCommand.UpCommand.class, ClusterCommand.DownCommand.class})
+        description = "Start or stop a cluster on this machine, or show the status of any cluster.",
+        subcommands = {ClusterCommand.UpCommand.class, ClusterCommand.DownCommand.class, ClusterStatusCommand.class})
 final class ClusterCommand {
     static final class DataDirectoryOption {
         @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds the data, the logs and cluster.json.")

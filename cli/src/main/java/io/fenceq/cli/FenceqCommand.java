@@ -1,6 +1,10 @@
 package io.fenceq.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceq.cli.output.TerminalText;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -18,6 +22,10 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             DevCommand.class,
+            SearchCommand.class,
+            QueueCommand.class,
+            TaskCommand.class,
+            KeyCommand.class,
             ClusterCommand.class,
             BrokerCommand.class,
             StoreCommand.class,
@@ -25,7 +33,8 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
-            SimulateCommand.class
+            SimulateCommand.class,
+            CompletionCommand.class
         })
 public final class FenceqCommand {
     /** Starts the one line that explains why a command failed. */
@@ -44,6 +53,8 @@ public final class FenceqCommand {
 
     static CommandLine createCommandLine() {
         return new CommandLine(new FenceqCommand())
+                .setOut(new PrintWriter(System.out, /* autoFlush= */ true, UTF_8))
+                .setErr(new PrintWriter(System.err, /* autoFlush= */ true, UTF_8))
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setParameterExceptionHandler(FenceqCommand::reportUsageError)
@@ -68,7 +79,7 @@ public final class FenceqCommand {
 
     private static int reportUsageError(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
-        command.getErr().println(ERROR_PREFIX + exception.getMessage());
+        command.getErr().println(ERROR_PREFIX + TerminalText.escapeText(String.valueOf(exception.getMessage())));
         if (!(exception instanceof NodeSettings.InvalidSettingException)) command.usage(command.getErr());
         return CommandLine.ExitCode.USAGE;
     }

@@ -1,0 +1,138 @@
+// The pages of an ordering key and of a task.
+
+import { createPauseButton, createRepairButtons } from "./actions.js";
+import { fetchResource } from "./api.js";
+import {
+  createBadge, createCard, createElement, createFacts, createHeading, createLink, createPager, createTable, createUserText,
+  formatCount, formatDuration, formatTime,
+} from "./dom.js";
+
+const PAGE_SIZE = 25;
+
+export const QUEUE_COLUMN = { title: "Queue", render: ({ queue }) => createLink("queue", { queue }, queue) };
+const TASK_KEY_COLUMN = { title: "Task key", render: createTaskLink };
+const STATE_COLUMN = { title: "State", render: (task) => createBadge(task.state) };
+const AGE_COLUMN = { title: "Age", isNumeric: true, render: (task) => (task.enqueuedAt ? formatDuration(Date.now() - task.enqueuedAt) : "") };
+
+export const TASK_COLUMNS = [
+  TASK_KEY_COLUMN,
+  { title: "Ordering key", render: createKeyLink },
+  STATE_COLUMN,
+  { title: "Last error", render: (task) => createElement("span.excerpt", createUserText(findLastError(task))) },
+  { title: "Attempts", isNumeric: true, render: (task) => task.attempt },
+  AGE_COLUMN,
+];
+
+export async function renderKey({ queue = "", orderingKey = "", pageToken }) {
+  const segments = ["queues", queue, "keys", orderingKey];
+  const key = await fetchResource(segments, { pageToken, pageSize: PAGE_SIZE });
+  const task = key.currentTask;
+  const heading = createHeading(
+    "Ordering key",
+    [createUserText(orderingKey), createBadge(key.status), key.paused && key.status !== "keyPaused" && createBadge("paused")],
+    createPauseButton("key", segments, key.paused),
+  );
+  if (task === undefined) return [heading, createElement("section.card", createElement("p.empty", "The key has no unfinished task."))];
+
+  const lastError = findLastError(task);
+  const diagnosis = createElement(
+    key.status === "blocked" ? "section.card.diagnosis.alarm" : "section.card.diagnosis",
+    createElement(
+      "div",
+      createElement("p", createElement("b", "Task ", createTaskLink(task), ` ${describeStatus(key)}.`), ` Tasks waiting behind it: ${formatCount(key.successorCount)}.`),
+      lastError !== "" && createElement("pre", createUserText(lastError)),
+    ),
+    createElement(
+      "div.actions",
+      key.status === "queuePaused" && createPauseButton("queue", ["queues", task.queue], true),
+      createRepairButtons(task),
+    ),
+  );
+  const chain = createTable([TASK_KEY_COLUMN, QUEUE_COLUMN, STATE_COLUMN, AGE_COLUMN], pageToken ? key.successors : [task, ...key.successors], "No further task.");
+  return [
+    heading,
+    diagnosis,
+    createElement(
+      "div.columns",
+      createElement("section.card.chain", createElement("h2", "Tasks in order"), chain, createPager("key", { queue, orderingKey, pageToken }, key.nextPageToken)),
+      createHistory(task),
+    ),
+  ];
+}
+
+export async function renderTask({ queue = "", taskKey = "", orderingKey }) {
+  const task = await fetchTask(queue, taskKey, orderingKey);
+  const facts = createFacts({
+    Queue: QUEUE_COLUMN.render(task),
+    "Ordering key": createKeyLink({ queue, orderingKey: task.orderingKey ?? orderingKey }),
+    "Task ID": task.taskId,
+    Partition: String(task.partition),
+    Attempts: String(task.attempt),
+    Failures: String(task.failureCount),
+    Enqueued: task.enqueuedAt && formatTime(task.enqueuedAt),
+    [task.state === "leased" ? "Lease ends in" : "Ready in"]: task.remainingMillis && formatDuration(task.remainingMillis),
+  });
+  return [
+    createHeading("Task", [createUserText(taskKey), createBadge(task.state)], createRepairButtons(task)),
+    createElement("div.columns", createCard("Details", facts), createHistory(task)),
+  ];
+}
+
+/** A finished task does not retain its ordering key, without which only a search finds its partition. */
+async function fetchTask(queue, taskKey, orderingKey) {
+  try {
+    return await fetchResource(["queues", queue, "tasks", taskKey], { orderingKey });
+  } catch (failure) {
+    if (failure.code !== "TASK_NOT_FOUND" || orderingKey !== undefined) throw failure;
+    const task = (await fetchResource(["search"], { text: taskKey, prefix: queue })).tasks.find((match) => match.queue === queue);
+    if (task === undefined) throw failure;
+    return task;
+  }
+}
+
+export function getTaskParameters({ queue, taskKey, orderingKey }) {
+  return { queue, taskKey, orderingKey };
+}
+
+function createTaskLink(task) {
+  // The broker omits the names of a task in a queue that the token does not cover.
+  return task.taskKey ? createLink("task", getTaskParameters(task), createUserText(task.taskKey)) : "(hidden)";
+}
+
+function createKeyLink({ queue, orderingKey }) {
+  return orderingKey ? createLink("key", { queue, orderingKey }, createUserText(orderingKey)) : "";
+}
+
+function describeStatus({ status, currentTask }) {
+  return {
+    awaitingWorker: `is ready, and waits for a worker of queue ${currentTask.queue}`,
+    running: "is running",
+    delayed: `becomes ready in ${formatDuration(currentTask.remainingMillis ?? 0)}`,
+    blocked: "blocks this key until it is retried or cancelled",
+    keyPaused: "waits until the key is resumed",
+    queuePaused: `waits until queue ${currentTask.queue} is resumed`,
+  }[status];
+}
+
+function findLastError(task) {
+  const event = task.history.findLast(({ type }) => type === "failed" || type === "expired");
+  return event?.type === "expired" ? "The lease expired." : (event?.detail ?? "");
+}
+
+/** Groups the events by attempt, the latest first. */
+function createHistory(task) {
+  const createEvent = (event) =>
+    createElement(
+      "li",
+      createElement("p", createBadge(event.type), event.actor !== "" && ["by ", createUserText(event.actor)], createElement("time.muted", formatTime(event.time))),
+      event.detail !== "" && createElement("pre", createUserText(event.detail)),
+    );
+  const attempts = [...Map.groupBy(task.history.toReversed(), (event) => event.attempt)];
+  return createCard(
+    "Attempt history",
+    attempts.length === 0 && createElement("p.empty", "The task has not been handed out."),
+    attempts.map(([attempt, events]) =>
+      createElement("div.attempt", createElement("h3", attempt > 0 ? `Attempt ${attempt}` : "No attempt"), createElement("ol", events.map(createEvent))),
+    ),
+  );
+}

@@ -1,0 +1,23 @@
+package io.fenceq.cli;
+
+import io.fenceq.cli.output.ClusterView;
+import io.fenceq.protocol.v1.Cluster;
+import io.fenceq.protocol.v1.GetClusterRequest;
+import io.fenceq.protocol.v1.Request;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "status",
+        description =
+                "Show the nodes, the load and the queues that need attention. Exits with 8 if a shard or a replica is down.")
+final class ClusterStatusCommand extends ApiCommand {
+    private static final int HISTORY_SECONDS = 4;
+
+    @Override
+    ExitStatus runCommand() {
+        var query = GetClusterRequest.newBuilder().setHistorySeconds(HISTORY_SECONDS);
+        Cluster cluster = sendRequest(Request.newBuilder().setGetCluster(query)).getGetCluster();
+        printResult(cluster, ClusterView::printCluster);
+        return ClusterView.listFaults(cluster).isEmpty() ? ExitStatus.SUCCESS : ExitStatus.DEGRADED;
+    }
+}

@@ -1,0 +1,225 @@
+package io.fenceq.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceq.broker.Broker;
+import io.fenceq.broker.BrokerConfig;
+import io.fenceq.broker.BrokerSecurity;
+import io.fenceq.store.testing.InMemoryCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the queue, task, key and status commands in this process, against two brokers on an in-memory store. */
+@Timeout(300)
+class ApiCommandTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final List<Broker> BROKERS = new ArrayList<>();
+    private static final AtomicReference<Throwable> FATAL_ERROR = new AtomicReference<>();
+
+    private record Outcome(int exitStatus, String output, String errors) {}
+
+    @BeforeAll
+    @Timeout(120)
+    static void startBrokers() throws Exception {
+        InMemoryCluster store = new InMemoryCluster(16);
+        for (String name : List.of("broker-0", "broker-1")) {
+            BROKERS.add(Broker.start(
+                    new BrokerConfig(name, "127.0.0.1:0", "127.0.0.1:0", null, 1, 64 << 20),
+                    BrokerSecurity.NONE,
+                    eventLoop -> CompletableFuture.completedFuture(store.connect(eventLoop)),
+                    FATAL_ERROR::set));
+        }
+        Outcome status;
+        do {
+            status = runCommand("cluster status");
+        } while (status.exitStatus() != 0 || !status.output().contains("broker-1"));
+    }
+
+    @AfterAll
+    static void stopBrokers() {
+        BROKERS.forEach(Broker::close);
+        assertNull(FATAL_ERROR.get());
+    }
+
+    @Test
+    void leadsFromStuckAccountToRepair() throws Exception {
+        runSuccessfully("queue create charges --group payments --partitions 4");
+        runSuccessfully("queue create refunds --group payments");
+        runSuccessfully("task enqueue charges charge-1 --payload 12 --ordering-key account-7");
+        runSuccessfully("task enqueue refunds refund-1 --payload 12 --ordering-key account-7");
+        runSuccessfully("task fail --permanent --error declined", leaseTask("charges"));
+
+        String diagnosis = runSuccessfully("search account-7");
+        assertTrue(
+                diagnosis.matches("(?s).*is BLOCKED.*charge-1 .* blocked .* declined.*refund-1 .* waiting.*"),
+                diagnosis);
+        runSuccessfully(diagnosis.replaceAll("(?s).*fenceq (key retry [^\n]*).*", "$1") + " --reason fixed");
+        runSuccessfully(
+                "task release",
+                runSuccessfully("task extend --lease 1m", leaseTask("charges")).strip());
+
+        Outcome unconfirmed = runCommand("key cancel charges account-7 --successors release");
+        assertEquals(1, unconfirmed.exitStatus());
+        assertTrue(unconfirmed.errors().contains("confirm with --yes"), unconfirmed.errors());
+        assertEquals(
+                "ready",
+                readJson("task show charges charge-1 --ordering-key account-7")
+                        .get("state")
+                        .asText());
+        runSuccessfully("key cancel charges account-7 --successors release --yes");
+        runSuccessfully("key pause charges account-7");
+        assertEquals(3, runCommand("task lease refunds").exitStatus());
+        runSuccessfully("key resume charges account-7");
+        runSuccessfully("task complete", leaseTask("refunds"));
+        assertEquals(
+                "idle", readJson("key show refunds account-7").get("status").asText());
+        assertTrue(runSuccessfully("search charge-1").matches("(?s).*retried .* fixed.*cancelled.*"));
+    }
+
+    @Test
+    void repairsOnlyMatchingTasksAndOnlyAfterConfirmation() throws Exception {
+        runSuccessfully("queue create emails --group emails --dead-letter");
+        for (String error : List.of("timeout-1", "bounced", "timeout-2")) {
+            runSuccessfully("task enqueue emails --payload x", error);
+            runSuccessfully("task fail --permanent --error " + error, leaseTask("emails"));
+        }
+        String redrive = "task redrive emails --all dead-lettered --error-contains timeout";
+        assertEquals(2, runSuccessfully(redrive + " --dry-run --json").lines().count());
+        assertTrue(runCommand(redrive).errors().contains("(now 2)"));
+        assertEquals(
+                0,
+                runSuccessfully("task list emails --state ready --json").lines().count());
+
+        assertEquals(
+                "Repaired 2 of 2 matching tasks.\n",
+                runCommand(redrive + " --yes").errors());
+        assertEquals(
+                "bounced",
+                readJson("task list emails --state dead-lettered")
+                        .get("taskKey")
+                        .asText());
+        Outcome limited = runCommand("task list emails --state ready --limit 1 --json");
+        assertEquals(1, limited.output().lines().count());
+        assertTrue(limited.errors().contains("--limit 0"), limited.errors());
+    }
+
+    @Test
+    void changesAndDeletesQueue() throws Exception {
+        runSuccessfully("queue create reports --group reports --lease 1m30s --dead-letter --label team=risk");
+        runSuccessfully("queue update reports --no-dead-letter --key-retention forever");
+        runSuccessfully("queue pause reports");
+        JsonNode queue = readJson("queue list rep");
+        assertEquals(90_000, queue.get("leaseMillis").asLong());
+        assertEquals(-1, queue.get("taskKeyRetentionMillis").asLong());
+        assertFalse(queue.get("deadLetter").asBoolean());
+        assertTrue(queue.get("paused").asBoolean());
+        assertTrue(runSuccessfully("queue show reports").matches("(?s).*paused.*1m30s.*team=risk.*"));
+
+        assertEquals(1, runCommand("queue delete reports").exitStatus());
+        assertFalse(readJson("queue resume reports").get("paused").asBoolean());
+        runSuccessfully("queue delete reports --yes");
+        assertEquals(3, runCommand("queue show reports").exitStatus());
+    }
+
+    @Test
+    void exitStatusNamesKindOfFailure() {
+        runSuccessfully("queue create orders --group orders");
+        runSuccessfully("task enqueue orders order-1 --payload a");
+        assertEquals(2, runCommand("queue create bad/name --group orders").exitStatus());
+        assertEquals(2, runCommand("queue update orders --lease 30").exitStatus());
+        assertEquals(2, runCommand("task cancel orders order-1 --yes").exitStatus());
+        assertEquals(2, runCommand("task retry orders").exitStatus());
+        assertEquals(
+                2,
+                runCommand("task enqueue orders --payload a", "undecoded-\uFFFD")
+                        .exitStatus());
+        assertEquals(3, runCommand("search unknown-key").exitStatus());
+        assertEquals(4, runCommand("task enqueue orders order-1 --payload b").exitStatus());
+        assertEquals(4, runCommand("task redrive orders order-1").exitStatus());
+    }
+
+    @Test
+    void usersTextCannotControlTerminal() throws Exception {
+        String text = "-a\u001b[2J\u009b\r\n\u202e'$(exit 1)\u00e9";
+        runSuccessfully("queue create escapes --group escapes");
+        runSuccessfully("task enqueue escapes", "--payload=" + text, "--ordering-key=" + text, "--", text);
+        Outcome lease = runCommand("task lease escapes", "--worker-id=" + text);
+        runSuccessfully(
+                "task fail --permanent", "--error=" + text, lease.output().replaceAll("(?s).*Receipt +(\\S+).*", "$1"));
+
+        Outcome key = runCommand("key show escapes --", text);
+        Outcome json = runCommand("task list escapes --state blocked --json");
+        for (Outcome outcome : List.of(
+                lease,
+                key,
+                json,
+                runCommand("search --", text),
+                runCommand("task show escapes --", text + "x"),
+                runCommand("queue list", "--limit=" + text))) {
+            String printed = outcome.output() + outcome.errors();
+            assertTrue(printed.contains("\\u001B[2J\\u009B"), printed);
+            assertTrue(
+                    printed.chars().allMatch(unit -> (unit >= ' ' && unit <= '~') || unit == '\n' || unit == 0xe9),
+                    printed);
+        }
+        assertEquals(text, JSON.readTree(json.output()).get("taskKey").asText());
+
+        String suggestedWord = key.output().replaceAll("(?s).*fenceq key retry escapes -- ([^\n]*).*", "$1");
+        Process shell = new ProcessBuilder("bash", "-c", "printf %s " + suggestedWord).start();
+        assertEquals(text, new String(shell.getInputStream().readAllBytes(), UTF_8));
+    }
+
+    @Test
+    void statusSumsShardsOfAllBrokers() throws Exception {
+        JsonNode brokers = readJson("cluster status").get("brokers");
+        assertEquals(2, brokers.size());
+        assertEquals(
+                16,
+                brokers.get(0).get("ownedShardCount").asInt()
+                        + brokers.get(1).get("ownedShardCount").asInt());
+    }
+
+    private static String leaseTask(String queue) throws IOException {
+        return readJson("task lease --wait 30s " + queue).get("receipt").asText();
+    }
+
+    private static JsonNode readJson(String words) throws IOException {
+        return JSON.readTree(runSuccessfully(words + " --json"));
+    }
+
+    private static String runSuccessfully(String words, String... furtherArguments) {
+        Outcome outcome = runCommand(words, furtherArguments);
+        assertEquals(0, outcome.exitStatus(), outcome.errors());
+        return outcome.output();
+    }
+
+    private static Outcome runCommand(String words, String... furtherArguments) {
+        List<String> arguments = new ArrayList<>(List.of(words.split(" ")));
+        arguments.addAll(
+                words.startsWith("search") ? 1 : 2,
+                List.of("--address=" + BROKERS.get(0).getHttpAddress(), "--timeout=1m"));
+        arguments.addAll(List.of(furtherArguments));
+        StringWriter output = new StringWriter();
+        StringWriter errors = new StringWriter();
+        int exitStatus = FenceqCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute(arguments.toArray(String[]::new));
+        return new Outcome(exitStatus, output.toString(), errors.toString());
+    }
+}

@@ -1,0 +1,275 @@
+# Run with: promtool test rules alerts.test.yml
+# Each alert has a case in which it fires, and a similar one in which it does not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_ready{job="fenceq",instance="b1"}', values: 0+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqBrokerDown
+        exp_alerts:
+          - exp_labels: {job: fenceq, instance: b1, severity: warning}
+            exp_annotations:
+              summary: "Broker b1 is down or cannot reach the store."
+              runbook: docs/runbook.md#fenceqbrokerdown
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_ready{job="fenceq",instance="b1"}', values: 1+0x28 0 0}
+      - {series: 'up{job="fenceq",instance="b1"}', values: 1+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqBrokerDown, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_ready{job="fenceq",instance="b1"}', values: 1+0x5 stale}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqNoBrokerReady
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No broker is ready."
+              runbook: docs/runbook.md#fenceqnobrokerready
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_ready{job="fenceq",instance="b1"}', values: 1+0x30}
+      - {series: 'fenceq_ready{job="fenceq",instance="b2"}', values: 0+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqNoBrokerReady, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_assigned_shards{job="fenceq",instance="b1"}', values: 341+0x30}
+      - {series: 'fenceq_owned_shards{job="fenceq",instance="b1"}', values: 300+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqShardsUnowned
+        exp_alerts:
+          - exp_labels: {job: fenceq, instance: b1, severity: critical}
+            exp_annotations:
+              summary: "Broker b1 cannot open some of its shards."
+              runbook: docs/runbook.md#fenceqshardsunowned
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_assigned_shards{job="fenceq",instance="b1"}', values: 341+0x30}
+      - {series: 'fenceq_owned_shards{job="fenceq",instance="b1"}', values: 341+0x29 300}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqShardsUnowned, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b1",queue="charges",state="blocked"}', values: 1+0x14 stale}
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b2",queue="charges",state="blocked"}', values: _x15 1+0x15}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqTasksBlocked
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: critical}
+            exp_annotations:
+              summary: "Queue charges has blocked tasks, which stop their ordering keys."
+              runbook: docs/runbook.md#fenceqtasksblocked
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b1",queue="charges",state="ready"}', values: 9+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqTasksBlocked, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b1",queue="emails",state="dead_lettered"}', values: 2+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqTasksDeadLettered
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: emails, severity: warning}
+            exp_annotations:
+              summary: "Queue emails has dead-lettered tasks."
+              runbook: docs/runbook.md#fenceqtasksdeadlettered
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b1",queue="emails",state="dead_lettered"}', values: _x25 2+0x5}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqTasksDeadLettered, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_oldest_ready_task_age_seconds{job="fenceq",instance="b1",queue="charges"}', values: 0+60x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqQueueNotDraining
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: critical}
+            exp_annotations:
+              summary: "A task of queue charges has been ready for more than 5 minutes."
+              runbook: docs/runbook.md#fenceqqueuenotdraining
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_oldest_ready_task_age_seconds{job="fenceq",instance="b1",queue="charges"}', values: 290+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqQueueNotDraining, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="0.1"}', values: 0+90x30}
+      - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="0.25"}', values: 0+100x30}
+      - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="+Inf"}', values: 0+100x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqEnqueueSlow
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: warning}
+            exp_annotations:
+              summary: "The 99th percentile of enqueue latency is above 100 ms."
+              runbook: docs/runbook.md#fenceqenqueueslow
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="0.1"}', values: 0+995x30}
+      - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="0.25"}', values: 0+1000x30}
+      - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="+Inf"}', values: 0+1000x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqEnqueueSlow, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_expired_leases_total{job="fenceq"}', values: 0+20x30}
+      - {series: 'fenceq_leased_tasks_total{job="fenceq"}', values: 0+1000x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqLeasesExpiring
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: warning}
+            exp_annotations:
+              summary: "More than 1% of the attempts end by the expiry of their lease."
+              runbook: docs/runbook.md#fenceqleasesexpiring
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_expired_leases_total{job="fenceq"}', values: 0+5x30}
+      - {series: 'fenceq_leased_tasks_total{job="fenceq"}', values: 0+1000x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqLeasesExpiring, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_overloaded_requests_total{job="fenceq"}', values: 0+10x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqOverloaded
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: warning}
+            exp_annotations:
+              summary: "Brokers are refusing requests with OVERLOADED."
+              runbook: docs/runbook.md#fenceqoverloaded
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_overloaded_requests_total{job="fenceq"}', values: 0+0x27 500+0x2}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqOverloaded, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_write_timeouts_total{job="fenceq"}', values: 0+100x30}
+      - {series: 'fenceq_store_writes_total{job="fenceq"}', values: 0+1000x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqStoreWritesTimingOut
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: warning}
+            exp_annotations:
+              summary: "More than 5% of the store's writes have an unknown outcome."
+              runbook: docs/runbook.md#fenceqstorewritestimingout
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_write_timeouts_total{job="fenceq"}', values: 0+5x30}
+      - {series: 'fenceq_store_writes_total{job="fenceq"}', values: 0+1000x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqStoreWritesTimingOut, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_fenced_commits_total{job="fenceq"}', values: 0+3x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqOwnershipUnstable
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: warning}
+            exp_annotations:
+              summary: "Brokers keep taking shards from each other."
+              runbook: docs/runbook.md#fenceqownershipunstable
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_fenced_commits_total{job="fenceq"}', values: 0+0x20 50+50x9}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqOwnershipUnstable, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_replica_up{job="fenceq",instance="b1",replica="s1:7500"}', values: 0+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqStoreReplicaDown
+        exp_alerts:
+          - exp_labels: {job: fenceq, replica: "s1:7500", severity: critical}
+            exp_annotations:
+              summary: "No broker can use store replica s1:7500."
+              runbook: docs/runbook.md#fenceqstorereplicadown
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_replica_up{job="fenceq",instance="b1",replica="s1:7500"}', values: 0+0x30}
+      - {series: 'fenceq_store_replica_up{job="fenceq",instance="b2",replica="s1:7500"}', values: 1+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqStoreReplicaDown, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_replica_lag_entries{job="fenceq",replica="s1:7500"}', values: 0+1000x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqStoreReplicaLagging
+        exp_alerts:
+          - exp_labels: {job: fenceq, replica: "s1:7500", severity: warning}
+            exp_annotations:
+              summary: "Store replica s1:7500 is more than 10,000 log entries behind."
+              runbook: docs/runbook.md#fenceqstorereplicalagging
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_replica_lag_entries{job="fenceq",replica="s1:7500"}', values: 50+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqStoreReplicaLagging, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_disk_free_bytes{job="fenceq",replica="s1:7500"}', values: 15+0x30}
+      - {series: 'fenceq_store_disk_size_bytes{job="fenceq",replica="s1:7500"}', values: 100+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqStoreDiskLow
+        exp_alerts:
+          - exp_labels: {job: fenceq, replica: "s1:7500", severity: critical}
+            exp_annotations:
+              summary: "Less than 20% of the disk of store replica s1:7500 is free."
+              runbook: docs/runbook.md#fenceqstoredisklow
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_store_disk_free_bytes{job="fenceq",replica="s1:7500"}', values: 25+0x30}
+      - {series: 'fenceq_store_disk_size_bytes{job="fenceq",replica="s1:7500"}', values: 100+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqStoreDiskLow, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_certificate_expiry_timestamp_seconds{job="fenceq",instance="b1"}', values: 1000000+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: fenceq, instance: b1, severity: warning}
+            exp_annotations:
+              summary: "The certificate of broker b1 expires within 14 days."
+              runbook: docs/runbook.md#fenceqcertificateexpiring
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_certificate_expiry_timestamp_seconds{job="fenceq",instance="b1"}', values: 2000000+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqCertificateExpiring, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_credentials_reload_failing{job="fenceq",instance="b1",kind="tokens"}', values: 1+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqCredentialsNotReloaded
+        exp_alerts:
+          - exp_labels: {job: fenceq, instance: b1, kind: tokens, severity: critical}
+            exp_annotations:
+              summary: "Broker b1 cannot reload its tokens."
+              runbook: docs/runbook.md#fenceqcredentialsnotreloaded
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_credentials_reload_failing{job="fenceq",instance="b1",kind="tokens"}', values: 0+0x30}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqCredentialsNotReloaded, exp_alerts: []}]

@@ -1,0 +1,116 @@
+# Alert rules for a cluster whose brokers are scraped as job "fenceq". docs/runbook.md has an entry for each.
+groups:
+  - name: fenceq
+    rules:
+      - alert: FenceqBrokerDown
+        expr: up{job="fenceq"} == 0 or fenceq_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Broker {{ $labels.instance }} is down or cannot reach the store."
+          runbook: docs/runbook.md#fenceqbrokerdown
+      - alert: FenceqNoBrokerReady
+        expr: absent(fenceq_ready{job="fenceq"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No broker is ready."
+          runbook: docs/runbook.md#fenceqnobrokerready
+      - alert: FenceqShardsUnowned
+        expr: fenceq_assigned_shards - fenceq_owned_shards > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Broker {{ $labels.instance }} cannot open some of its shards."
+          runbook: docs/runbook.md#fenceqshardsunowned
+      - alert: FenceqTasksBlocked
+        expr: sum by (job, queue) (fenceq_queue_tasks{state="blocked"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Queue {{ $labels.queue }} has blocked tasks, which stop their ordering keys."
+          runbook: docs/runbook.md#fenceqtasksblocked
+      - alert: FenceqTasksDeadLettered
+        expr: sum by (job, queue) (fenceq_queue_tasks{state="dead_lettered"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queue {{ $labels.queue }} has dead-lettered tasks."
+          runbook: docs/runbook.md#fenceqtasksdeadlettered
+      - alert: FenceqQueueNotDraining
+        expr: max by (job, queue) (fenceq_queue_oldest_ready_task_age_seconds) > 300
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A task of queue {{ $labels.queue }} has been ready for more than 5 minutes."
+          runbook: docs/runbook.md#fenceqqueuenotdraining
+      - alert: FenceqEnqueueSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(fenceq_enqueue_latency_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of enqueue latency is above 100 ms."
+          runbook: docs/runbook.md#fenceqenqueueslow
+      - alert: FenceqLeasesExpiring
+        expr: sum by (job) (rate(fenceq_expired_leases_total[5m])) / sum by (job) (rate(fenceq_leased_tasks_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the attempts end by the expiry of their lease."
+          runbook: docs/runbook.md#fenceqleasesexpiring
+      - alert: FenceqOverloaded
+        expr: sum by (job) (rate(fenceq_overloaded_requests_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Brokers are refusing requests with OVERLOADED."
+          runbook: docs/runbook.md#fenceqoverloaded
+      - alert: FenceqStoreWritesTimingOut
+        expr: sum by (job) (rate(fenceq_store_write_timeouts_total[5m])) / sum by (job) (rate(fenceq_store_writes_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 5% of the store's writes have an unknown outcome."
+          runbook: docs/runbook.md#fenceqstorewritestimingout
+      - alert: FenceqOwnershipUnstable
+        expr: sum by (job) (rate(fenceq_fenced_commits_total[3m])) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "Brokers keep taking shards from each other."
+          runbook: docs/runbook.md#fenceqownershipunstable
+      - alert: FenceqStoreReplicaDown
+        expr: max by (job, replica) (fenceq_store_replica_up) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No broker can use store replica {{ $labels.replica }}."
+          runbook: docs/runbook.md#fenceqstorereplicadown
+      - alert: FenceqStoreReplicaLagging
+        expr: min by (job, replica) (fenceq_store_replica_lag_entries) > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store replica {{ $labels.replica }} is more than 10,000 log entries behind."
+          runbook: docs/runbook.md#fenceqstorereplicalagging
+      - alert: FenceqStoreDiskLow
+        expr: min by (job, replica) (fenceq_store_disk_free_bytes / fenceq_store_disk_size_bytes) < 0.2
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Less than 20% of the disk of store replica {{ $labels.replica }} is free."
+          runbook: docs/runbook.md#fenceqstoredisklow
+      - alert: FenceqCertificateExpiring
+        expr: fenceq_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of broker {{ $labels.instance }} expires within 14 days."
+          runbook: docs/runbook.md#fenceqcertificateexpiring
+      - alert: FenceqCredentialsNotReloaded
+        expr: fenceq_credentials_reload_failing == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Broker {{ $labels.instance }} cannot reload its {{ $labels.kind }}."
+          runbook: docs/runbook.md#fenceqcredentialsnotreloaded

@@ -8,6 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.Message;
 import io.fenceq.broker.JsonWriter;
 import io.fenceq.cli.output.Durations;
+import io.fenceq.client.ClientResources;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
 import io.fenceq.protocol.v1.Request;
@@ -65,12 +66,20 @@ abstract class ApiCommand implements Callable<Integer> {
         boolean isGiven;
     }
 
+    /** Created at first use and never closed, because closing waits 100 ms for an idle event loop. */
+    private static final class SharedResources {
+        static final ClientResources INSTANCE = ClientResources.create(1);
+    }
+
     abstract ExitStatus runCommand() throws IOException;
 
     @Override
     public final Integer call() throws IOException {
         checkArgumentEncoding();
-        var options = connection.createClientOptions().withCallTimeout(Duration.ofMillis(timeoutMillis));
+        var options = connection
+                .createClientOptions()
+                .withResources(SharedResources.INSTANCE)
+                .withCallTimeout(Duration.ofMillis(timeoutMillis));
         try (FenceqClient openClient = FenceqClient.connect(options)) {
             client = openClient;
             return runCommand().code;

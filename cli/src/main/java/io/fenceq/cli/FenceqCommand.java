@@ -9,6 +9,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,10 +17,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The root of the command line. */
-@Command(
-        name = "fenceq",
-        description = "A distributed task queue with per-key order.",
-        subcommands = {
+@Command(name = "fenceq", description = "A distributed task queue with per-key order.")
+public final class FenceqCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             DevCommand.class,
             SearchCommand.class,
@@ -34,9 +34,8 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             ChaosCommand.class,
             SimulateCommand.class,
-            CompletionCommand.class
-        })
-public final class FenceqCommand {
+            CompletionCommand.class);
+
     /** Starts the one line that explains why a command failed. */
     static final String ERROR_PREFIX = "fenceq: ";
 
@@ -48,12 +47,18 @@ public final class FenceqCommand {
     boolean isHelpRequested;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
-        return new CommandLine(new FenceqCommand())
-                .setOut(new PrintWriter(System.out, /* autoFlush= */ true, UTF_8))
+    /** Includes only the subcommand that {@code arguments} name, if any, because picocli inspects each at start-up. */
+    static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> namedCommands = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine root = new CommandLine(new FenceqCommand());
+        (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(root::addSubcommand);
+        return root.setOut(new PrintWriter(System.out, /* autoFlush= */ true, UTF_8))
                 .setErr(new PrintWriter(System.err, /* autoFlush= */ true, UTF_8))
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)

@@ -57,11 +57,11 @@ final class EntryApplier<R> extends StateMachineAdapter {
 
     private void applyEntry(long index, ByteBuffer entry, @Nullable Closure done) {
         // The state is ahead of the library's position after a restart, and after a checkpoint was restored.
+        if (done != null && index <= stateMachine.getConsistentIndex()) {
+            throw new IllegalStateException("The state is at index " + stateMachine.getConsistentIndex()
+                    + ", beyond this new entry, so a majority of the replicas has lost committed entries");
+        }
         if (index <= stateMachine.getAppliedIndex()) {
-            if (done != null) {
-                throw new IllegalStateException("The state is at index " + stateMachine.getAppliedIndex()
-                        + ", beyond this new entry, so a majority of the replicas has lost committed entries");
-            }
             return;
         }
         byte type = entry.get();
@@ -114,7 +114,7 @@ final class EntryApplier<R> extends StateMachineAdapter {
         if (stateMachine.getAppliedIndex() < snapshot.getLastIncludedIndex()) {
             stateMachine.finishEntry(snapshot.getLastIncludedIndex());
         }
-        CompletableFuture<Void> flush = stateMachine.flushState();
+        CompletableFuture<Void> flush = stateMachine.flushStateLazily();
         IoAction save = () -> {
             flush.join();
             storage.saveSnapshot(snapshot);

@@ -20,6 +20,14 @@ public interface ReplicatedStateMachine<R> {
      */
     long getAppliedIndex();
 
+    /**
+     * Returns the index up to which the log must be applied before the state is complete. After a restart or a restore
+     * it can exceed the applied index, because the durable copy may omit what later committed entries replace.
+     */
+    default long getConsistentIndex() {
+        return getAppliedIndex();
+    }
+
     /** Applies one command of the current entry. The bytes of {@code command} are on the heap and never change. */
     R applyCommand(ByteBuffer command);
 
@@ -31,6 +39,11 @@ public interface ReplicatedStateMachine<R> {
 
     /** Starts to make every finished entry durable. The log is truncated only after the returned future completes. */
     CompletableFuture<Void> flushState();
+
+    /** Like {@link #flushState}, but may take some seconds longer in order to write less. */
+    default CompletableFuture<Void> flushStateLazily() {
+        return flushState();
+    }
 
     /**
      * Creates {@code directory} and fills it with regular files (hard links are fine, subdirectories are not) that hold

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 final class SegmentPool implements AutoCloseable {
     private static final String SPARE_SUFFIX = ".spare";
-    private static final int MAX_SPARE_COUNT = 12;
+    private static final int MAX_SPARE_COUNT = 24;
     /** Each chunk is fsynced, so that the log's own fsync never queues behind a whole segment. */
     private static final int ZERO_FILL_CHUNK_BYTES = 256 << 10;
 

@@ -27,8 +27,14 @@ record BufferedView(
     ReadResult getValues(List<byte[]> keys) throws RocksDBException {
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         long valueBytes = 0;
-        for (byte[] key : keys) {
-            byte[] value = getValue(key);
+        long[] hashes = new long[keys.size()];
+        for (int i = 0; i < hashes.length; i++) hashes[i] = Hashes.hashKey(shard, keys.get(i), 0, keys.get(i).length);
+        for (int i = 0; i < hashes.length; i++) {
+            if (i % MutationBuffer.PREFETCH_COUNT == 0) {
+                int end = Math.min(hashes.length, i + MutationBuffer.PREFETCH_COUNT);
+                for (MutationBuffer buffer : buffers) buffer.prefetchSlots(hashes, i, end);
+            }
+            byte[] value = getValue(keys.get(i), hashes[i]);
             valueBytes += value == null ? 0 : value.length;
             if (valueBytes > Store.MAX_REQUEST_BYTES) return ReadResult.UNAVAILABLE;
             values.add(value);
@@ -79,13 +85,13 @@ record BufferedView(
         return new ReadResult.Rows(lease.lastSequence(), rows, true);
     }
 
-    private byte @Nullable [] getValue(byte[] key) throws RocksDBException {
+    private byte @Nullable [] getValue(byte[] key, long hash) throws RocksDBException {
         for (MutationBuffer buffer : buffers) {
-            int index = buffer.findMutation(shard, key, 0, key.length, buffer.getLimit(endPosition));
+            int index = buffer.findMutation(hash, shard, key, 0, key.length, buffer.getLimit(endPosition));
             if (index != MutationBuffer.NONE) return buffer.getValue(index, lease.shardTimeMillis());
         }
         StoredKeyFilter filter = database.getKeyFilter(RowFamily.forFirstKeyByte(key[0]));
-        if (!filter.mayContain(filter.hashKey(shard, key, 0, key.length))) return null;
+        if (!filter.mayContain(hash)) return null;
         return RowFormat.decodeValue(database.getStoredValue(RowFormat.encodeKey(shard, key)), lease.shardTimeMillis());
     }
 
@@ -147,7 +153,7 @@ record BufferedView(
                 key = Arrays.copyOfRange(buffer.getBytes(), keyOffset, keyOffset + buffer.getKeyLength(first));
                 index = buffer.isLastVersion(first, limit)
                         ? first
-                        : buffer.findMutation(buffer.getShard(first), key, 0, key.length, limit);
+                        : buffer.findMutation(buffer.hashKey(first), buffer.getShard(first), key, 0, key.length, limit);
                 return true;
             }
             return false;

@@ -18,15 +18,14 @@ final class EncodedBatch {
     private static final int MAX_RECORD_OVERHEAD_BYTES =
             1 + 3 * MAX_VARINT_BYTES + RowFormat.SHARD_BYTES + RowFormat.MAX_VALUE_HEADER_BYTES;
 
-    private ByteBuffer output;
+    /** RocksDB copies a batch twice, which costs little while it stays in the CPU cache. */
+    private static final int FULL_BYTES = 96 << 10;
+
+    private ByteBuffer output = ByteBuffer.allocate(2 * FULL_BYTES).position(HEADER_BYTES);
     private int recordCount;
 
-    EncodedBatch(int expectedBytes) {
-        output = ByteBuffer.allocate(HEADER_BYTES + expectedBytes).position(HEADER_BYTES);
-    }
-
-    int getSizeBytes() {
-        return output.position();
+    boolean isFull() {
+        return output.position() >= FULL_BYTES;
     }
 
     /** Adds the current mutation of {@code mutation}, which reads {@code source}. */
@@ -48,10 +47,13 @@ final class EncodedBatch {
         recordCount++;
     }
 
-    /** The caller closes the result. */
-    WriteBatch toWriteBatch() {
+    /** Empties this batch. The caller closes the result. */
+    WriteBatch takeWriteBatch() {
         output.duplicate().order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, recordCount);
-        return new WriteBatch(Arrays.copyOf(output.array(), output.position()));
+        WriteBatch batch = new WriteBatch(Arrays.copyOf(output.array(), output.position()));
+        output.position(HEADER_BYTES);
+        recordCount = 0;
+        return batch;
     }
 
     private void putVarint(int value) {

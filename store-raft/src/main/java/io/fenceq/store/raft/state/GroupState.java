@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.ReadOperation;
@@ -13,14 +15,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -30,9 +28,7 @@ import org.rocksdb.Snapshot;
 /**
  * The leases and rows of one group, between the opening and the closing of its database.
  *
- * <p>The apply thread appends mutations to the active one of two {@link MutationBuffer}s, and never touches RocksDB. When
- * that buffer is full, the writer thread writes its net effect while the apply thread fills the other one. The apply
- * thread waits only if both are full. A flush or a checksum writes the active buffer up to its current end.
+ * <p>The apply thread appends mutations to a {@link WriteBehindQueue}, and never touches RocksDB.
  */
 final class GroupState implements AutoCloseable {
     /** Makes the deletes of a nearly idle group reach the disk, which frees their rows. */
@@ -40,25 +36,19 @@ final class GroupState implements AutoCloseable {
 
     private static final ShardHead INITIAL_HEAD = new ShardHead(LeaseRecord.INITIAL, 0);
 
-    private final int bufferBytes;
     private final RowDatabase database;
     private final BackgroundTasks tasks = new BackgroundTasks();
     private final Executor writerThread = tasks.createThread("writer");
     private final Executor flushThread = tasks.createThread("flush");
     private final Executor checksumThread = tasks.createThread("checksum");
-    private final NetEffectWriter writer;
+    private final WriteBehindQueue queue;
+    private final long consistentIndex;
     private final ExpirySweeper sweeper;
     private final TombstoneCompactor compactor;
-    private final LongAdder stallNanos = new LongAdder();
 
     private final AtomicReferenceArray<@Nullable ShardHead> heads =
             new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
-    /** The active buffer, followed by the previous one until it is written. */
-    private final AtomicReference<List<MutationBuffer>> readableBuffers;
-    /**
-     * The writer thread waits for running reads before each write. Later reads see every mutation of that write in the
-     * buffers, so the database is never newer than a read's view. It also waits before it reuses memory.
-     */
+
     private final ReadBarrier reads = new ReadBarrier();
 
     private volatile long appliedIndex;
@@ -67,9 +57,6 @@ final class GroupState implements AutoCloseable {
     private final LeaseRecord[] leases = new LeaseRecord[WriteCodec.MAX_SHARD_COUNT];
     private final IntList shardsOfEntry = new IntList();
     private final BitSet changedShards = new BitSet();
-    private MutationBuffer activeBuffer;
-    private int submittedMutationCount;
-    private CompletableFuture<MutationBuffer> spareBuffer;
     private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastChecksum = CompletableFuture.completedFuture(true);
     private long lastFlushNanos = System.nanoTime();
@@ -91,15 +78,12 @@ final class GroupState implements AutoCloseable {
             heads.set(shard, new ShardHead(lease, 0));
         });
 
-        bufferBytes = resources.getBufferBytes();
-        activeBuffer = new MutationBuffer(bufferBytes);
-        spareBuffer = CompletableFuture.completedFuture(new MutationBuffer(bufferBytes));
-        readableBuffers = new AtomicReference<>(List.of(activeBuffer));
-
-        writer = new NetEffectWriter(database);
+        consistentIndex = metadata.consistentIndex();
         sweeper = new ExpirySweeper(database, tasks, writerThread);
         sweeper.onMetadataWritten(metadata);
-        compactor = new TombstoneCompactor(database, bufferBytes / 4);
+        queue = new WriteBehindQueue(
+                database, resources, consistentIndex, tasks, writerThread, reads, sweeper::onMetadataWritten);
+        compactor = new TombstoneCompactor(database, resources.getBufferBytes() / 4);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
         for (RowFamily family : RowFamily.values()) {
@@ -112,12 +96,16 @@ final class GroupState implements AutoCloseable {
         return appliedIndex;
     }
 
+    long getConsistentIndex() {
+        return Math.max(appliedIndex, consistentIndex);
+    }
+
     WriteResult applyOperation(WriteOperation operation) {
         int shard = operation.shard();
         LeaseRecord lease = leases[shard];
         LeaseRules.Decision decision = LeaseRules.decideWrite(lease, operation);
         if (decision.appliesMutations())
-            appendMutations(
+            queue.appendMutations(
                     shard, ((WriteOperation.Commit) operation).mutations().getEncoded());
         if (!decision.lease().equals(lease)) {
             leases[shard] = decision.lease();
@@ -132,29 +120,38 @@ final class GroupState implements AutoCloseable {
             throw new IllegalStateException(
                     "log entry out of order: index=" + index + ", appliedIndex=" + appliedIndex);
         }
-        activeBuffer.indexNewMutations();
+        long endPosition = queue.indexNewMutations();
         for (int shard : shardsOfEntry.removeAll()) {
-            heads.setRelease(shard, new ShardHead(leases[shard], activeBuffer.getEndPosition()));
+            heads.setRelease(shard, new ShardHead(leases[shard], endPosition));
             changedShards.set(shard);
         }
         appliedIndex = index;
-        if (activeBuffer.isNearlyFull()) switchBuffers();
+        queue.finishEntry(index);
+        if (queue.isActiveBufferFull()) {
+            var unused = queueRange(); // A failure is recorded in tasks.
+            queue.switchBuffers();
+        }
         if (System.nanoTime() - lastFlushNanos > MAX_FLUSH_INTERVAL.toNanos() && lastFlush.isDone()) {
-            var unused = flushState(); // A failure is recorded in tasks.
+            var unused = flushStateLazily(); // A failure is recorded in tasks.
         }
     }
 
     CompletableFuture<Void> flushState() {
-        // A separate thread waits for the flush, so that the writer thread can continue with the next buffer.
-        CompletableFuture<Void> flush =
-                submitWrite().thenCompose(unused -> tasks.runTask(flushThread, database::flushMemtables));
-        lastFlush = flush;
-        lastFlushNanos = System.nanoTime();
-        return flush;
+        return flushAfter(writeAllMutations());
+    }
+
+    CompletableFuture<Void> flushStateLazily() {
+        return flushAfter(queueRange());
     }
 
     CompletableFuture<Long> computeChecksum() {
-        var unused = submitWrite(); // If it fails, the next task of the writer thread fails too.
+        // A replay never passes a checksum entry that early: no write before it omits a mutation for a later entry.
+        checkState(
+                appliedIndex >= consistentIndex,
+                "checksum of incomplete rows: appliedIndex=%s, consistentIndex=%s",
+                appliedIndex,
+                consistentIndex);
+        var unused = writeAllMutations(); // If it fails, the next task of the writer thread fails too.
         CompletableFuture<Long> checksum = tasks.callTask(writerThread, database::takeSnapshot)
                 .thenCompose(snapshot -> tasks.callTask(checksumThread, () -> computeChecksum(snapshot)));
         lastChecksum = checksum;
@@ -163,23 +160,21 @@ final class GroupState implements AutoCloseable {
 
     /** Waits for the futures that this state has returned, which closing would fail. */
     void waitForPendingResults() {
+        if (!lastFlush.isDone()) writeAllMutations().join();
         CompletableFuture.allOf(lastFlush, lastChecksum).join();
     }
 
-    /** Returns null if the shard has not reached the operation's {@code minSequence}. Any thread may call it. */
+    /** Returns null before the consistent index and before the operation's {@code minSequence}. Any thread may call it. */
     @Nullable
     ReadResult read(ReadOperation operation) {
         Lock read = reads.startRead();
         try {
             tasks.checkRunning();
+            if (appliedIndex < consistentIndex) return null;
             // The head is read first, so the buffers or the database hold every mutation before its position.
             ShardHead head = getHead(operation.shard());
             BufferedView view = new BufferedView(
-                    operation.shard(),
-                    head.lease(),
-                    head.endPosition(),
-                    Objects.requireNonNull(readableBuffers.get()),
-                    database);
+                    operation.shard(), head.lease(), head.endPosition(), queue.getReadableBuffers(), database);
             return switch (LeaseRules.decideRead(head.lease(), operation)) {
                 case FENCED -> ReadResult.FENCED;
                 case NOT_APPLIED -> null;
@@ -202,12 +197,9 @@ final class GroupState implements AutoCloseable {
 
     Map<String, Long> getStatistics() {
         Map<String, Long> statistics = database.getStatistics();
-        statistics.put("written_rows_total", writer.getPutCount());
-        statistics.put("written_tombstones_total", writer.getTombstoneCount());
+        queue.addStatistics(statistics);
         statistics.put("swept_rows_total", sweeper.getDeletedCount());
         statistics.put("tombstone_compactions_total", compactor.getCompactionCount());
-        statistics.put(
-                "apply_stall_millis_total", Duration.ofNanos(stallNanos.sum()).toMillis());
         return statistics;
     }
 
@@ -227,47 +219,26 @@ final class GroupState implements AutoCloseable {
         return head != null ? head : INITIAL_HEAD;
     }
 
-    private void appendMutations(int shard, byte[] encoded) {
-        MutationBuffer buffer = activeBuffer.ensureCapacity(encoded);
-        if (buffer != activeBuffer) {
-            activeBuffer = buffer;
-            readableBuffers.updateAndGet(
-                    buffers -> buffers.size() == 1 ? List.of(buffer) : List.of(buffer, buffers.get(1)));
-        }
-        buffer.appendMutations(shard, encoded);
+    private CompletableFuture<Void> flushAfter(CompletableFuture<Void> write) {
+        // A separate thread waits for the flush, so that the writer thread can continue with the next buffer.
+        CompletableFuture<Void> flush =
+                write.thenCompose(unused -> tasks.runTask(flushThread, database::flushMemtables));
+        lastFlush = CompletableFuture.allOf(lastFlush, flush);
+        lastFlushNanos = System.nanoTime();
+        return flush;
     }
 
-    private void switchBuffers() {
-        MutationBuffer fullBuffer = activeBuffer;
-        var unused = submitWrite(); // If it fails, the next task of the writer thread fails too.
-        long startNanos = System.nanoTime();
-        activeBuffer = spareBuffer.join();
-        stallNanos.add(System.nanoTime() - startNanos);
-        activeBuffer.setFirstPosition(fullBuffer.getEndPosition());
-        submittedMutationCount = 0;
-        readableBuffers.set(List.of(activeBuffer, fullBuffer));
-        spareBuffer = tasks.callTask(writerThread, () -> {
-            readableBuffers.updateAndGet(buffers -> List.of(buffers.get(0)));
-            reads.waitForRunningReads();
-            return fullBuffer.recycle(bufferBytes);
-        });
+    /** Has the writer thread bring the database to exactly the applied index. */
+    private CompletableFuture<Void> writeAllMutations() {
+        var unused = queueRange(); // Its delayed write will find nothing left.
+        return queue.writeRangesUpTo(appliedIndex);
     }
 
-    /** Has the writer thread bring the database to the applied index. Call it only between entries. */
-    private CompletableFuture<Void> submitWrite() {
+    private CompletableFuture<Void> queueRange() {
         Map<Integer, LeaseRecord> changedLeases = new HashMap<>();
         changedShards.stream().forEach(shard -> changedLeases.put(shard, leases[shard]));
         changedShards.clear();
-        Metadata metadata = new Metadata(appliedIndex, changedLeases);
-        MutationBuffer buffer = activeBuffer;
-        int fromIndex = submittedMutationCount;
-        int limit = buffer.getMutationCount();
-        submittedMutationCount = limit;
-        return tasks.runTask(writerThread, () -> {
-            reads.waitForRunningReads();
-            writer.writeRange(buffer, fromIndex, limit, metadata);
-            sweeper.onMetadataWritten(metadata);
-        });
+        return queue.queueRange(appliedIndex, changedLeases);
     }
 
     private long computeChecksum(Snapshot snapshot) throws RocksDBException {

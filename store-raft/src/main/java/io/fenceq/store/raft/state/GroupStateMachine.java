@@ -49,7 +49,8 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
 
     /**
      * Reads on the calling thread, which may be any thread and may wait for the disk. Returns null if this replica has not
-     * applied the operation's {@code minSequence}, or is restoring a checkpoint.
+     * applied the operation's {@code minSequence} or the {@linkplain #getConsistentIndex consistent index}, or is
+     * restoring a checkpoint.
      *
      * @throws IllegalStateException after a storage failure or {@link #close}
      */
@@ -78,6 +79,11 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     }
 
     @Override
+    public long getConsistentIndex() {
+        return getState().getConsistentIndex();
+    }
+
+    @Override
     public List<WriteResult> applyCommand(ByteBuffer command) {
         GroupState target = getState();
         List<WriteOperation> operations = WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command));
@@ -96,6 +102,11 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     @Override
     public CompletableFuture<Void> flushState() {
         return getState().flushState();
+    }
+
+    @Override
+    public CompletableFuture<Void> flushStateLazily() {
+        return getState().flushStateLazily();
     }
 
     /** Reads the whole state on a background thread. */

@@ -3,13 +3,21 @@ package io.fenceq.store.raft.state;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A 64-bit non-cryptographic hash of an array range that allocates nothing. State checksums depend on its values. */
 final class Hashes {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
+    private static final long KEY_SEED = ThreadLocalRandom.current().nextLong();
+
     private Hashes() {}
+
+    /** Returns the hash that all in-memory indexes share. It differs between processes. */
+    static long hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
+        return hashBytes(KEY_SEED + shard, key, keyOffset, keyLength);
+    }
 
     static long hashBytes(long seed, byte[] bytes, int offset, int length) {
         long hash = mixBits(seed) + length;

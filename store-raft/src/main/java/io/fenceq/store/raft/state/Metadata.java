@@ -1,11 +1,11 @@
 package io.fenceq.store.raft.state;
 
+import com.google.common.primitives.Longs;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.rocksdb.ReadOptions;
@@ -14,13 +14,20 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 
-/** The applied index and lease records, which are written in the same batch as the rows that they describe. */
-record Metadata(long appliedIndex, Map<Integer, LeaseRecord> leasesByShard) {
+/**
+ * The applied index and lease records, which are written after the rows that they describe.
+ *
+ * @param consistentIndex a row that an entry after {@code appliedIndex} and up to this index changes may be stored in any
+ *     of its versions, or not at all. Mutations do not depend on rows, so a replay of those entries corrects it.
+ */
+record Metadata(long appliedIndex, long consistentIndex, Map<Integer, LeaseRecord> leasesByShard) {
     private static final byte[] APPLIED_INDEX_KEY = {};
+    private static final byte[] CONSISTENT_INDEX_KEY = {0};
 
     /** Reads all of the metadata, with the leases in shard order. */
     static Metadata readFrom(RocksDB rocksDb, ReadOptions options) throws RocksDBException {
         long appliedIndex = 0;
+        long consistentIndex = 0;
         Map<Integer, LeaseRecord> leases = new TreeMap<>();
         try (RocksIterator iterator = rocksDb.newIterator(options)) {
             for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
@@ -28,13 +35,15 @@ record Metadata(long appliedIndex, Map<Integer, LeaseRecord> leasesByShard) {
                 byte[] key = iterator.key();
                 if (key.length == APPLIED_INDEX_KEY.length) {
                     appliedIndex = value.readLong();
+                } else if (key.length == CONSISTENT_INDEX_KEY.length) {
+                    consistentIndex = value.readLong();
                 } else {
                     leases.put(RowFormat.decodeShard(key), WriteCodec.decodeLease(value));
                 }
             }
             iterator.status();
         }
-        return new Metadata(appliedIndex, leases);
+        return new Metadata(appliedIndex, consistentIndex, leases);
     }
 
     static byte[] encodeLease(LeaseRecord lease) {
@@ -44,11 +53,14 @@ record Metadata(long appliedIndex, Map<Integer, LeaseRecord> leasesByShard) {
         return ByteBufUtil.getBytes(output);
     }
 
+    /** Must precede the rows, because a flush may happen between any two batches. */
+    void writeConsistentIndexTo(WriteBatch batch) throws RocksDBException {
+        batch.put(CONSISTENT_INDEX_KEY, Longs.toByteArray(consistentIndex));
+    }
+
     /** Leaves the stored leases of other shards unchanged. */
     void writeTo(WriteBatch batch) throws RocksDBException {
-        batch.put(
-                APPLIED_INDEX_KEY,
-                ByteBuffer.allocate(Long.BYTES).putLong(appliedIndex).array());
+        batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(appliedIndex));
         for (Map.Entry<Integer, LeaseRecord> lease : leasesByShard.entrySet()) {
             batch.put(RowFormat.encodeKey(lease.getKey()), encodeLease(lease.getValue()));
         }

@@ -5,7 +5,6 @@ import io.fenceq.store.MutationReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ final class MutationBuffer {
     private static final int SHARD_AND_FIRST_KEY_BYTE = 3;
     private static final int FIELD_COUNT = 4;
 
-    private final long hashSeed = ThreadLocalRandom.current().nextLong();
     private final byte[] bytes;
     private final int[] fields;
     /** Open addressing, at most half full. A slot is 0, or the key's hash (high half) and its last index + 1. */
@@ -80,6 +78,10 @@ final class MutationBuffer {
 
     void setFirstPosition(long position) {
         firstPosition = position;
+    }
+
+    long getFirstPosition() {
+        return firstPosition;
     }
 
     long getEndPosition() {
@@ -139,7 +141,7 @@ final class MutationBuffer {
                 long content = slots[getFirstSlot(hash)];
                 sum += bytes[getOffset((int) (content >>> 32) == hash ? Math.max(0, (int) content - 1) : index)];
             }
-            prefetchSink = sum;
+            consumePrefetched(sum);
             while (indexedCount < end) indexMutation(indexedCount++);
         }
     }
@@ -151,7 +153,27 @@ final class MutationBuffer {
             int offset = getOffset(indexes[i]);
             sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_MUTATION_BYTES, bytes.length - 1)];
         }
-        prefetchSink = sum;
+        consumePrefetched(sum);
+    }
+
+    /** Loads the hash slots of {@code keyHashes[start]} to {@code keyHashes[end - 1]} into the CPU cache. */
+    void prefetchSlots(long[] keyHashes, int start, int end) {
+        int sum = 0;
+        for (int i = start; i < end; i++) sum += (int) slots[getFirstSlot((int) keyHashes[i])];
+        consumePrefetched(sum);
+    }
+
+    /** Returns false if no mutation has a key with {@code keyHash}. It reads only the hash slots. */
+    boolean mayContain(long keyHash) {
+        for (int slot = getFirstSlot((int) keyHash); ; slot = getNextSlot(slot)) {
+            long content = (long) SLOT.getAcquire(slots, slot);
+            if (content == 0) return false;
+            if ((int) (content >>> 32) == (int) keyHash) return true;
+        }
+    }
+
+    long hashKey(int index) {
+        return Hashes.hashKey(getShard(index), bytes, getKeyOffset(index), getKeyLength(index));
     }
 
     /** Converts a published end position into a limit. A position after this buffer's end includes all of it. */
@@ -161,9 +183,9 @@ final class MutationBuffer {
     }
 
     /** Returns the index of the key's last mutation below {@code limit}, or {@link #NONE}. */
-    int findMutation(int shard, byte[] key, int keyOffset, int keyLength, int limit) {
+    int findMutation(long keyHash, int shard, byte[] key, int keyOffset, int keyLength, int limit) {
         if (limit == 0) return NONE;
-        int hash = hashKey(shard, key, keyOffset, keyLength);
+        int hash = (int) keyHash;
         for (int slot = getFirstSlot(hash); ; slot = getNextSlot(slot)) {
             long content = (long) SLOT.getAcquire(slots, slot);
             if (content == 0) return NONE;
@@ -251,7 +273,7 @@ final class MutationBuffer {
         int index = mutationCount++;
         fields[FIELD_COUNT * index + OFFSET] = offset;
         fields[FIELD_COUNT * index + PREVIOUS_VERSION] =
-                hashKey(shard, bytes, keyOffset, MutationReader.getKeyLengthAt(bytes, offset));
+                (int) Hashes.hashKey(shard, bytes, keyOffset, MutationReader.getKeyLengthAt(bytes, offset));
         fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
         fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] = shard << 8 | Byte.toUnsignedInt(bytes[keyOffset]);
     }
@@ -289,8 +311,9 @@ final class MutationBuffer {
                 && compareKey(index, key, keyOffset, keyLength) == 0;
     }
 
-    private int hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
-        return (int) Hashes.hashBytes(hashSeed + shard, key, keyOffset, keyLength);
+    /** Almost never writes, so that readers do not take a cache line from the apply thread. */
+    private void consumePrefetched(int sum) {
+        if (sum == Integer.MIN_VALUE) prefetchSink = sum;
     }
 
     /** Up to 2,048 shards have their own chain for each first key byte below 32. */

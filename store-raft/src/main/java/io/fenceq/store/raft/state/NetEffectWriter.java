@@ -1,18 +1,20 @@
 package io.fenceq.store.raft.state;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * Writes the net effect of a range of buffered mutations: the last version of each key, and a tombstone only if the
- * database may hold the key. It runs on the writer thread, the only one that changes the database.
+ * Writes the net effect of a range of buffered mutations: only those that no later mutation replaces, and a tombstone
+ * only if the database may hold the key. It runs on the writer thread, the only one that changes the database.
  */
 final class NetEffectWriter {
     private final RowDatabase database;
     private final LongAdder putCount = new LongAdder();
     private final LongAdder tombstoneCount = new LongAdder();
-    private int lastBatchBytes;
+    private final EncodedBatch rows = new EncodedBatch();
 
     NetEffectWriter(RowDatabase database) {
         this.database = database;
@@ -26,46 +28,135 @@ final class NetEffectWriter {
         return tombstoneCount.sum();
     }
 
-    /** Writes the mutations with {@code fromIndex <= index < limit} and {@code metadata} in one atomic batch. */
-    void writeRange(MutationBuffer buffer, int fromIndex, int limit, Metadata metadata) throws RocksDBException {
-        int[] indexes = selectMutations(buffer, fromIndex, limit);
+    /**
+     * Writes the mutations with {@code fromIndex <= index < limit}, and {@code metadata}. It omits those that a mutation
+     * before {@code horizonPosition} in {@code allBuffers} (the newest first) replaces.
+     */
+    void writeRange(
+            MutationBuffer buffer,
+            int fromIndex,
+            int limit,
+            List<MutationBuffer> allBuffers,
+            long horizonPosition,
+            Metadata metadata)
+            throws RocksDBException {
+        Selection selection = new Selection(buffer, fromIndex, limit, buffer.getLimit(horizonPosition));
+        selection.removeNeedlessDeletes();
+        for (int age = allBuffers.size() - 1; age >= 0; age--) {
+            MutationBuffer other = allBuffers.get(age);
+            if (other.getFirstPosition() > buffer.getFirstPosition())
+                selection.removeReplaced(other, other.getLimit(horizonPosition));
+        }
+        int[] indexes = selection.addKeysToFilters();
         // A memtable inserts sorted keys several times faster than random ones.
         KeySorter.sortByKey(buffer, indexes);
-        EncodedBatch rows = new EncodedBatch(lastBatchBytes + lastBatchBytes / 8);
+
+        try (WriteBatch batch = new WriteBatch()) {
+            metadata.writeConsistentIndexTo(batch);
+            database.writeBatch(batch);
+        }
         for (int i = 0; i < indexes.length; i++) {
             if (i % MutationBuffer.PREFETCH_COUNT == 0) buffer.prefetchMutations(indexes, i);
             int familyId = database.getFamilyId(buffer.getFamily(indexes[i]));
             rows.addMutation(familyId, buffer.getShard(indexes[i]), buffer.getBytes(), buffer.readMutation(indexes[i]));
+            if (rows.isFull()) {
+                try (WriteBatch batch = rows.takeWriteBatch()) {
+                    database.writeBatch(batch);
+                }
+            }
         }
-        lastBatchBytes = rows.getSizeBytes();
-        try (WriteBatch batch = rows.toWriteBatch()) {
+        try (WriteBatch batch = rows.takeWriteBatch()) {
             metadata.writeTo(batch);
             database.writeBatch(batch);
         }
     }
 
-    /** Also adds the keys of the selected puts to the key filters. */
-    private int[] selectMutations(MutationBuffer buffer, int fromIndex, int limit) {
-        IntList selected = new IntList();
-        int deleteCount = 0;
-        for (int index = fromIndex; index < limit; index++) {
-            if (!buffer.isLastVersion(index, limit)) continue;
-            StoredKeyFilter filter = database.getKeyFilter(buffer.getFamily(index));
-            long hash = filter.hashKey(
-                    buffer.getShard(index), buffer.getBytes(), buffer.getKeyOffset(index), buffer.getKeyLength(index));
-            if (!buffer.isDelete(index)) {
-                filter.addKey(hash);
-                selected.add(index);
-            } else if (filter.mayContain(hash)) {
-                deleteCount++;
-                selected.add(index);
+    /** The mutations to write, and the hashes of their keys. */
+    private final class Selection {
+        private final MutationBuffer buffer;
+        /** A delete's index is stored as its complement. */
+        private final int[] indexes;
+
+        private final long[] hashes;
+        private int count;
+
+        /** Selects the mutations of a range that are the last of their keys below {@code versionLimit}. */
+        Selection(MutationBuffer buffer, int fromIndex, int limit, int versionLimit) {
+            this.buffer = buffer;
+            IntList lastVersions = new IntList();
+            for (int index = fromIndex; index < limit; index++) {
+                if (buffer.isLastVersion(index, versionLimit)) lastVersions.add(index);
+            }
+            indexes = lastVersions.removeAll();
+            count = indexes.length;
+            hashes = new long[count];
+            for (int i = 0; i < count; i++) {
+                if (i % MutationBuffer.PREFETCH_COUNT == 0) buffer.prefetchMutations(indexes, i);
+                hashes[i] = buffer.hashKey(indexes[i]);
+                if (buffer.isDelete(indexes[i])) indexes[i] = ~indexes[i];
             }
         }
-        for (RowFamily family : RowFamily.values())
-            database.getKeyFilter(family).flushKeys();
-        int[] indexes = selected.removeAll();
-        putCount.add(indexes.length - deleteCount);
-        tombstoneCount.add(deleteCount);
-        return indexes;
+
+        void removeNeedlessDeletes() {
+            int keptCount = 0;
+            for (int i = 0; i < count; i++) {
+                if (indexes[i] >= 0 || getFilter(i).mayContain(hashes[i])) moveElement(i, keptCount++);
+            }
+            count = keptCount;
+        }
+
+        void removeReplaced(MutationBuffer newer, int newerLimit) {
+            if (newerLimit == 0) return;
+            int keptCount = 0;
+            for (int i = 0; i < count; i++) {
+                if (i % MutationBuffer.PREFETCH_COUNT == 0)
+                    newer.prefetchSlots(hashes, i, Math.min(count, i + MutationBuffer.PREFETCH_COUNT));
+                if (!newer.mayContain(hashes[i]) || !isReplaced(i, newer, newerLimit)) moveElement(i, keptCount++);
+            }
+            count = keptCount;
+        }
+
+        /** Returns the mutation indexes. */
+        int[] addKeysToFilters() {
+            int deleteCount = 0;
+            for (int i = 0; i < count; i++) {
+                if (indexes[i] >= 0) {
+                    getFilter(i).addKey(hashes[i]);
+                } else {
+                    indexes[i] = getIndex(i);
+                    deleteCount++;
+                }
+            }
+            for (RowFamily family : RowFamily.values())
+                database.getKeyFilter(family).flushKeys();
+            putCount.add(count - deleteCount);
+            tombstoneCount.add(deleteCount);
+            return Arrays.copyOf(indexes, count);
+        }
+
+        private boolean isReplaced(int i, MutationBuffer newer, int newerLimit) {
+            int index = getIndex(i);
+            return newer.findMutation(
+                            hashes[i],
+                            buffer.getShard(index),
+                            buffer.getBytes(),
+                            buffer.getKeyOffset(index),
+                            buffer.getKeyLength(index),
+                            newerLimit)
+                    != MutationBuffer.NONE;
+        }
+
+        private int getIndex(int i) {
+            return indexes[i] < 0 ? ~indexes[i] : indexes[i];
+        }
+
+        private StoredKeyFilter getFilter(int i) {
+            return database.getKeyFilter(buffer.getFamily(getIndex(i)));
+        }
+
+        private void moveElement(int from, int to) {
+            indexes[to] = indexes[from];
+            hashes[to] = hashes[from];
+        }
     }
 }

@@ -12,17 +12,20 @@ import org.rocksdb.WriteBufferManager;
 /**
  * The memory that the state machines of one process share. Close it after them.
  *
- * <p>Of the budget, 1/2 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. Mutation buffers take
- * 3/32, on the heap, and key filters up to 5/32, as direct memory. The rest is left for write batches, compactions and the
+ * <p>Of the budget, 3/8 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. Mutation buffers take
+ * up to 3/8, on the heap, and key filters up to 5/32, as direct memory. The rest is left for compactions and the
  * rebuilding of a key filter.
  */
 public final class StorageResources implements AutoCloseable {
     public static final long DEFAULT_MEMORY_BUDGET_BYTES = 2L << 30;
 
     private static final long MIN_BUDGET_BYTES_PER_GROUP = 1 << 20;
-    /** A larger buffer coalesces little more, and lengthens the replay after a restart. */
+    /** Bounds the time for which one buffer occupies the writer thread. */
     private static final int MAX_BUFFER_BYTES = 64 << 20;
 
+    private static final int MAX_BUFFER_COUNT = 8;
+
+    private final int maxBufferCount;
     private final long groupBudgetBytes;
     private final Cache cache;
     private final WriteBufferManager memtableBudget;
@@ -39,19 +42,27 @@ public final class StorageResources implements AutoCloseable {
         NativeLibraryLoader.getInstance()
                 .loadLibrary(Files.createDirectories(dataDirectory).toString());
         RocksDB.loadLibrary();
-        // With a small heap, buffers take at most 3/16 of it, and filters 5/16 of the equal limit on direct memory.
+        // With a small heap, buffers take at most 3/8 of it, and filters 5/16 of the equal limit on direct memory.
         groupBudgetBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory()) * 2 / groupCount;
+        // A buffer with its index is 3/2 of its capacity.
+        maxBufferCount =
+                (int) Math.min(MAX_BUFFER_COUNT, Runtime.getRuntime().maxMemory() / 4 / groupCount / getBufferBytes());
         cache = new LRUCache(
-                memoryBudgetBytes / 2,
+                memoryBudgetBytes / 8 * 3,
                 /* numShardBits= */ -1,
                 /* strictCapacityLimit= */ false,
                 /* highPriPoolRatio= */ 0.9);
         memtableBudget = new WriteBufferManager(memoryBudgetBytes / 4, cache);
     }
 
-    /** Returns the capacity for encoded mutations of each of a group's two {@link MutationBuffer}s. */
+    /** Returns the capacity for encoded mutations of each {@link MutationBuffer}. */
     int getBufferBytes() {
         return (int) Math.min(MAX_BUFFER_BYTES, groupBudgetBytes / 32);
+    }
+
+    /** Returns the limit on a group's {@link MutationBuffer}s, which is at least 4. */
+    int getMaxBufferCount() {
+        return maxBufferCount;
     }
 
     /** Returns the size limit of a group's {@link StoredKeyFilter}. */

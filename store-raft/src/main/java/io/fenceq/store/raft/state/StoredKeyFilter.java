@@ -2,7 +2,6 @@ package io.fenceq.store.raft.state;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -33,7 +32,6 @@ final class StoredKeyFilter {
     private final RowFamily family;
     private final int maxWordCount;
     private final LongAdder buildCount = new LongAdder();
-    private final long hashSeed = ThreadLocalRandom.current().nextLong();
 
     private volatile @Nullable WordBloomFilter published;
     /** The filter that is being built, from its allocation on. */
@@ -53,10 +51,6 @@ final class StoredKeyFilter {
         this.database = database;
         this.family = family;
         maxWordCount = (int) (Math.min(Integer.MAX_VALUE, maxBytes) / Long.BYTES);
-    }
-
-    long hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
-        return Hashes.hashBytes(hashSeed + shard, key, keyOffset, keyLength);
     }
 
     boolean mayContain(long hash) {
@@ -151,7 +145,7 @@ final class StoredKeyFilter {
                 int count = 0;
                 for (; count < hashes.length && rows.isValid(); count++, rows.next()) {
                     int keyLength = rows.key(key) - RowFormat.SHARD_BYTES;
-                    hashes[count] = hashKey(RowFormat.decodeShard(key), key, RowFormat.SHARD_BYTES, keyLength);
+                    hashes[count] = Hashes.hashKey(RowFormat.decodeShard(key), key, RowFormat.SHARD_BYTES, keyLength);
                 }
                 filter.addHashes(hashes, count);
                 scannedCount += count;

@@ -11,6 +11,7 @@ import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
@@ -67,7 +68,7 @@ final class ExpirySweeperTest {
 
     private ExpirySweeper createSweeper(Executor writerThread) {
         ExpirySweeper sweeper = new ExpirySweeper(database, new BackgroundTasks(), writerThread);
-        sweeper.onMetadataWritten(new Metadata(1, leases));
+        sweeper.onMetadataWritten(new Metadata(1, 1, leases));
         return sweeper;
     }
 
@@ -78,7 +79,8 @@ final class ExpirySweeperTest {
         buffer.appendMutations(shard, mutations.build().getEncoded());
         buffer.indexNewMutations();
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
-        new NetEffectWriter(database).writeRange(buffer, 0, rowCount, new Metadata(1, leases));
+        new NetEffectWriter(database)
+                .writeRange(buffer, 0, rowCount, List.of(buffer), rowCount, new Metadata(1, 1, leases));
     }
 
     private static byte[] createKey(int row) {

@@ -84,6 +84,15 @@ final class GroupStateMachineModelTest {
                 var unused = replica.getMachine().flushState();
             }
             case 3, 4 -> replica.restart();
+            case 7, 8, 9 -> {
+                // A checkpoint flushes whatever the writer thread has written, which may omit replaced mutations.
+                other.getMachine().saveCheckpoint(directory.resolve("checkpoint"));
+                replica.getMachine().restoreCheckpoint(directory.resolve("checkpoint"));
+            }
+            case 10 -> {
+                var unused = replica.getMachine().flushStateLazily();
+                replica.flushState();
+            }
             case 5 -> {
                 replica.flushState();
                 replica.restart();

@@ -169,7 +169,7 @@ final class StateMachineBenchmark {
         machine.applyCommand(command.nioBuffer());
         machine.finishEntry(machine.getAppliedIndex() + 1);
         if (unflushedBytes > FLUSH_LOG_BYTES) {
-            var unused = machine.flushState();
+            var unused = machine.flushStateLazily();
             unflushedBytes = 0;
         }
         recordTime("apply " + TASKS_PER_ENTRY + " tasks", startNanos);

@@ -1,0 +1,218 @@
+package io.fenceq.store.raft.state;
+
+import io.fenceq.store.LeaseRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The {@link MutationBuffer}s of a group, and the order in which they reach the database.
+ *
+ * <p>The apply thread appends to the active buffer and queues ranges of it. The writer thread writes a range after {@link
+ * #WRITE_DELAY}, or earlier if its buffer is needed again, and omits each mutation that a later one has replaced by then.
+ * A row that lives for less than that time therefore never reaches the database. See {@link Metadata} for what this
+ * means after a restart.
+ */
+final class WriteBehindQueue {
+    private static final Duration WRITE_DELAY = Duration.ofSeconds(3);
+
+    private final int bufferBytes;
+    private final int maxBufferCount;
+    private final BackgroundTasks tasks;
+    private final Executor writerThread;
+    private final ReadBarrier reads;
+    private final NetEffectWriter writer;
+    private final Consumer<Metadata> onMetadataWritten;
+    private final Queue<Range> queuedRanges = new ConcurrentLinkedQueue<>();
+    private final LongAdder stallNanos = new LongAdder();
+
+    /** The newest first. It includes every buffer that is not completely written. */
+    private final AtomicReference<List<MutationBuffer>> readableBuffers;
+
+    private volatile Horizon horizon;
+
+    /** Only the writer thread uses it. */
+    private long consistentIndex;
+
+    // Only the apply thread uses these fields.
+    private MutationBuffer activeBuffer;
+    private int queuedMutationCount;
+    private CompletableFuture<MutationBuffer> spareBuffer;
+
+    /** The last finished entry with mutations, and the position after them. */
+    private record Horizon(long entryIndex, long endPosition) {}
+
+    /** The mutations with {@code fromIndex <= index < limit}, which end with the entry at {@code appliedIndex}. */
+    private record Range(
+            MutationBuffer buffer,
+            int fromIndex,
+            int limit,
+            long appliedIndex,
+            Map<Integer, LeaseRecord> changedLeases,
+            CompletableFuture<Void> written) {}
+
+    WriteBehindQueue(
+            RowDatabase database,
+            StorageResources resources,
+            long consistentIndex,
+            BackgroundTasks tasks,
+            Executor writerThread,
+            ReadBarrier reads,
+            Consumer<Metadata> onMetadataWritten) {
+        this.tasks = tasks;
+        this.writerThread = writerThread;
+        this.reads = reads;
+        this.onMetadataWritten = onMetadataWritten;
+        bufferBytes = resources.getBufferBytes();
+        maxBufferCount = resources.getMaxBufferCount();
+        writer = new NetEffectWriter(database);
+        this.consistentIndex = consistentIndex;
+        horizon = new Horizon(0, 0);
+        activeBuffer = new MutationBuffer(bufferBytes);
+        spareBuffer = CompletableFuture.completedFuture(new MutationBuffer(bufferBytes));
+        readableBuffers = new AtomicReference<>(List.of(activeBuffer));
+    }
+
+    /** Returns the buffers, the newest first. They stay valid until the caller's read ends. */
+    List<MutationBuffer> getReadableBuffers() {
+        return Objects.requireNonNull(readableBuffers.get());
+    }
+
+    void addStatistics(Map<String, Long> statistics) {
+        statistics.put("written_rows_total", writer.getPutCount());
+        statistics.put("written_tombstones_total", writer.getTombstoneCount());
+        statistics.put(
+                "apply_stall_millis_total", Duration.ofNanos(stallNanos.sum()).toMillis());
+    }
+
+    void appendMutations(int shard, byte[] encoded) {
+        MutationBuffer buffer = activeBuffer.ensureCapacity(encoded);
+        if (buffer != activeBuffer) {
+            activeBuffer = buffer;
+            updateReadableBuffers(buffers -> prependBuffer(buffer, buffers.subList(1, buffers.size())));
+        }
+        buffer.appendMutations(shard, encoded);
+    }
+
+    /** Makes the appended mutations searchable, and returns the position after them. */
+    long indexNewMutations() {
+        activeBuffer.indexNewMutations();
+        return activeBuffer.getEndPosition();
+    }
+
+    /** Call it once every new read sees the entry, which may then replace older mutations. */
+    void finishEntry(long index) {
+        long endPosition = activeBuffer.getEndPosition();
+        if (endPosition > horizon.endPosition()) horizon = new Horizon(index, endPosition);
+    }
+
+    boolean isActiveBufferFull() {
+        return activeBuffer.isNearlyFull();
+    }
+
+    /** Queues the mutations since the previous call, between two entries. The future completes once they are written. */
+    CompletableFuture<Void> queueRange(long appliedIndex, Map<Integer, LeaseRecord> changedLeases) {
+        int limit = activeBuffer.getMutationCount();
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        queuedRanges.add(new Range(activeBuffer, queuedMutationCount, limit, appliedIndex, changedLeases, written));
+        queuedMutationCount = limit;
+        Executor timer = CompletableFuture.delayedExecutor(WRITE_DELAY.toNanos(), TimeUnit.NANOSECONDS, Runnable::run);
+        timer.execute(() -> {
+            var unused = writeRangesUpTo(appliedIndex).exceptionally(failure -> {
+                written.completeExceptionally(failure);
+                return null;
+            });
+        });
+        return written;
+    }
+
+    /**
+     * Writes the queued ranges up to {@code appliedIndex} without delay. If that is the last finished entry, the database
+     * holds exactly its state when the writer thread starts the caller's next task.
+     */
+    CompletableFuture<Void> writeRangesUpTo(long appliedIndex) {
+        // The horizon is read before the task is queued, so no task has a horizon beyond an entry that finishes later.
+        Horizon currentHorizon = horizon;
+        return tasks.runTask(writerThread, () -> {
+            for (Range range = queuedRanges.peek();
+                    range != null && range.appliedIndex() <= appliedIndex;
+                    range = queuedRanges.peek()) {
+                writeOldestRange(currentHorizon);
+            }
+        });
+    }
+
+    /** Call it after {@link #queueRange}. It waits only if all buffers are full. */
+    void switchBuffers() {
+        long endPosition = activeBuffer.getEndPosition();
+        long startNanos = System.nanoTime();
+        MutationBuffer buffer = spareBuffer.join();
+        stallNanos.add(System.nanoTime() - startNanos);
+        buffer.setFirstPosition(endPosition);
+        activeBuffer = buffer;
+        queuedMutationCount = 0;
+        updateReadableBuffers(buffers -> prependBuffer(buffer, buffers));
+        Horizon currentHorizon = horizon;
+        spareBuffer = tasks.callTask(writerThread, () -> prepareSpareBuffer(currentHorizon));
+    }
+
+    /** Reuses the oldest buffer if it is written or there are {@link #maxBufferCount}, and otherwise allocates one. */
+    private MutationBuffer prepareSpareBuffer(Horizon currentHorizon) throws RocksDBException {
+        List<MutationBuffer> current = getReadableBuffers();
+        MutationBuffer oldest = current.get(current.size() - 1);
+        while (hasQueuedRange(oldest)) {
+            if (current.size() < maxBufferCount) return new MutationBuffer(bufferBytes);
+            writeOldestRange(currentHorizon);
+        }
+        updateReadableBuffers(buffers -> buffers.subList(0, buffers.size() - 1));
+        reads.waitForRunningReads();
+        return oldest.recycle(bufferBytes);
+    }
+
+    /** Compares positions, because a range may refer to a buffer that a larger copy has replaced. */
+    private boolean hasQueuedRange(MutationBuffer oldest) {
+        Range range = queuedRanges.peek();
+        return range != null && range.buffer().getFirstPosition() <= oldest.getFirstPosition();
+    }
+
+    private void writeOldestRange(Horizon currentHorizon) throws RocksDBException {
+        Range range = queuedRanges.remove();
+        // Two threads submit tasks, so their horizons can arrive out of order.
+        consistentIndex = Math.max(consistentIndex, currentHorizon.entryIndex());
+        // Later reads see every mutation before the horizon in the buffers, so they miss none that the write omits, and
+        // the database is never newer than their view.
+        reads.waitForRunningReads();
+        Metadata metadata = new Metadata(range.appliedIndex(), consistentIndex, range.changedLeases());
+        writer.writeRange(
+                range.buffer(),
+                range.fromIndex(),
+                range.limit(),
+                getReadableBuffers(),
+                currentHorizon.endPosition(),
+                metadata);
+        onMetadataWritten.accept(metadata);
+        range.written().complete(null);
+    }
+
+    private void updateReadableBuffers(UnaryOperator<List<MutationBuffer>> update) {
+        readableBuffers.updateAndGet(buffers -> List.copyOf(update.apply(buffers)));
+    }
+
+    private static List<MutationBuffer> prependBuffer(MutationBuffer first, List<MutationBuffer> others) {
+        List<MutationBuffer> buffers = new ArrayList<>(others);
+        buffers.add(0, first);
+        return buffers;
+    }
+}

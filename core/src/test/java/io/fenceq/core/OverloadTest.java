@@ -38,7 +38,10 @@ class OverloadTest {
     void refusesOnlyTheFloodedQueuesEnqueuesWhileTheCoreLagsAndRecovers() {
         broker.enqueueTasks("flooded", "account", "charge");
         LeasedTask leased = broker.leaseTask("charge");
-        for (int index = 0; index < 20; index++) broker.stallMillis(150);
+        for (int index = 0; index < 20; index++) {
+            submitEnqueues("other", 1);
+            broker.stallMillis(300);
+        }
 
         List<List<Response>> flood = submitEnqueues("flooded", FLOOD_TASK_COUNT);
         List<List<Response>> others = submitEnqueues("other", 20);
@@ -53,8 +56,13 @@ class OverloadTest {
     }
 
     @Test
-    void refusesNothingAfterOnePause() {
+    void refusesNothingAfterOnePauseOrWhileALaggingCoreKeepsUp() {
+        submitEnqueues("other", 1);
         broker.stallMillis(1_000);
+        for (int index = 0; index < 20; index++) {
+            submitEnqueues("other", 1);
+            broker.stallMillis(150);
+        }
 
         for (int index = 0; index < 10; index++) {
             assertEquals(0, countRefusals(submitEnqueues("flooded", FLOOD_TASK_COUNT)));

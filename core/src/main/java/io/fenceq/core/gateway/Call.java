@@ -38,6 +38,10 @@ final class Call {
         return new Call(principal, deadlineNanos, partCallback);
     }
 
+    long getStartNanos() {
+        return deadlineNanos - TIMEOUT;
+    }
+
     boolean isAnswered() {
         return isAnswered;
     }

@@ -15,9 +15,10 @@ import java.util.Map;
  * at any load, and refusing them would not help.
  */
 final class EnqueueThrottle {
-    /** The throttle starts after this many consecutive checks with this lag, so a single pause does not start it. */
+    // The throttle starts after this many consecutive checks with this lag, in which requests also waited this long or
+    // the owner refused one. So neither a single pause nor a busy broker that keeps up starts it.
     private static final long START_LAG = 15 * MILLISECOND;
-
+    private static final long START_WAIT = 250 * MILLISECOND;
     private static final int CHECKS_BEFORE_START = 5;
 
     /** Once started, the limit falls while the lag is above this, and rises otherwise. */
@@ -36,7 +37,9 @@ final class EnqueueThrottle {
     private int[] taskCountByShard = {};
     private int taskCount;
     private int activeShardCount;
+    // 0 while the throttle is off.
     private int limit;
+    private boolean hasOwnerRefused;
     private int laggingCheckCount;
     private int checkCountSinceRefusal;
 
@@ -67,10 +70,16 @@ final class EnqueueThrottle {
         if (permit != null) addTasks(permit.shard, -permit.taskCount);
     }
 
-    /** Call every 100 ms. */
-    void adjustLimit(long lagNanos) {
+    void recordOwnerRefusal() {
+        hasOwnerRefused = true;
+    }
+
+    /** Call every 100 ms. {@code waitNanos} is the age of the oldest unanswered request. */
+    void adjustLimit(long lagNanos, long waitNanos) {
+        boolean isBehind = hasOwnerRefused || waitNanos > START_WAIT;
+        hasOwnerRefused = false;
         if (limit == 0) {
-            laggingCheckCount = lagNanos > START_LAG ? laggingCheckCount + 1 : 0;
+            laggingCheckCount = lagNanos > START_LAG && isBehind ? laggingCheckCount + 1 : 0;
             if (laggingCheckCount < CHECKS_BEFORE_START) return;
             if (taskCountByShard.length == 0) taskCountByShard = new int[shardCount];
             laggingCheckCount = 0;

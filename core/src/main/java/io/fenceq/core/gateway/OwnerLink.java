@@ -75,6 +75,7 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         for (ShardResponse response : frame.getResponsesList()) {
             Router.Step step = stepsById.remove(response.getId());
             throttle.release(response.getId());
+            if (response.getResponse().getProblem().getCode() == ErrorCode.OVERLOADED) throttle.recordOwnerRefusal();
             if (step != null) router.handleResponse(step, response);
         }
         router.listener.onAnnouncements(this, frame);
@@ -105,9 +106,12 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
             Router.failStep(step);
         }
         boolean isIdle = stepsById.isEmpty() && pullsById.isEmpty() && pollsByProbeId.isEmpty();
+        long waitNanos = stepsById.isEmpty()
+                ? 0
+                : nowNanos - stepsById.values().iterator().next().call.getStartNanos();
         // The owner's last report is outdated once nothing more is expected from it.
         if (isIdle) ownerLagNanos = 0;
-        throttle.adjustLimit(Math.max(ownerLagNanos, router.context.timers.getLagNanos()));
+        throttle.adjustLimit(Math.max(ownerLagNanos, router.context.timers.getLagNanos()), waitNanos);
         if (isIdle && silentCheckCount == 0 && ++idleCheckCount < IDLE_CHECKS_BEFORE_PING) return;
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount == SILENT_CHECKS_BEFORE_CLOSE) close();

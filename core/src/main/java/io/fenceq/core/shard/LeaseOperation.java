@@ -13,7 +13,6 @@ final class LeaseOperation extends Operation {
     private final QueuePartition partition;
     private final TaskPointer pointer;
     private final LeaseGrant grant;
-    private boolean isFromStore;
     private @Nullable TaskBody storedBody;
 
     LeaseOperation(QueuePartition partition, TaskPointer pointer, LeaseGrant grant) {
@@ -38,12 +37,9 @@ final class LeaseOperation extends Operation {
         } else {
             if (task.body == null) task.body = storedBody;
             task.requireBody(this);
-            if (isWaiting()) {
-                isFromStore = true;
-                return;
-            }
+            if (isWaiting()) return;
             startAttempt(task);
-            if (isFromStore && task.hasOrderingKey()) prefetchKeyRelease(task);
+            if (task.isFromStore && task.hasOrderingKey()) prefetchKeyRelease(task);
         }
     }
 
@@ -54,7 +50,6 @@ final class LeaseOperation extends Operation {
 
     /** Reads the body together with the task's row. The body row of a task ID never changes. */
     private void readBody() {
-        isFromStore = true;
         beginWait();
         byte[] bodyKey = RowKeys.forPair(RowKeys.BODY, partition.getQueueId(), pointer.getTaskId());
         shard.reader.readRow(bodyKey, pointer.getBodyBytes(), value -> {
@@ -69,8 +64,8 @@ final class LeaseOperation extends Operation {
             @Override
             void run() {
                 TaskRow current = requireTask(task.key);
-                if (!isWaiting() && current.getState() == TaskState.LEASED) {
-                    shard.lifecycle.requireKeyRelease(this, current);
+                if (!isWaiting() && current.getState() == TaskState.LEASED && current.hasOrderingKey()) {
+                    shard.lifecycle.prefetchKeyRelease(this, current);
                 }
             }
         });

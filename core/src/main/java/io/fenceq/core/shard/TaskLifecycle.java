@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskLifecycle {
     private static final int MAX_HISTORY_EVENTS = 16;
     private static final int MAX_DETAIL_CODE_POINTS = 512;
+    private static final int MAX_PREFETCHED_BODY_BYTES = 4 << 10;
     private static final int MAX_BACKOFF_DOUBLINGS = 24;
 
     private final Shard shard;
@@ -166,6 +167,17 @@ final class TaskLifecycle {
             operation.requireTask(successor.getTaskRow());
         }
         return !operation.isWaiting();
+    }
+
+    /** Also reads the body of a successor that will be due at once, so that its lease shares the completion's commit. */
+    void prefetchKeyRelease(Operation operation, TaskRow task) {
+        if (!requireKeyRelease(operation, task)) return;
+        KeyRow key = requireNonNull(findKey(task));
+        long readyCount = shard.getPartition(task).countTasks(TaskState.READY);
+        if (key.record.getSuccessorCount() == 0 || readyCount > shard.context.options.maxPageRows()) return;
+        TaskPointer successor = requireNonNull(key.getSuccessors().peekFirst());
+        if (successor.getBodyBytes() > MAX_PREFETCHED_BODY_BYTES) return;
+        shard.rows.getLoadedRow(successor.getTaskRow(), TaskRow.class).requireBody(operation);
     }
 
     private boolean requireKey(Operation operation, TaskRow task) {

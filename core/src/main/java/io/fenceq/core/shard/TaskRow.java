@@ -33,6 +33,9 @@ final class TaskRow extends Row {
     /** Whether the task is near the front of its queue and of its key. */
     boolean isDueSoon = true;
 
+    /** Whether the row was read from the store, so that its key's rows are probably not in memory either. */
+    boolean isFromStore;
+
     /** The gateway through which this tenure handed out the latest attempt. */
     long gatewayIncarnation;
 
@@ -105,6 +108,7 @@ final class TaskRow extends Row {
     void decode(byte[] value) {
         storedRecord = parseValue(TaskRecord.parser(), value);
         record = storedRecord.toBuilder();
+        isFromStore = true;
     }
 
     @Override

@@ -33,6 +33,7 @@ export function startCluster() {
 
 /** Starts $FENCEQ_CHROMIUM, or chromium from the PATH. */
 export function launchBrowser() {
-  const executablePath = process.env.FENCEQ_CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const executablePath =
+    process.env.FENCEQ_CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }

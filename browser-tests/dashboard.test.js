@@ -41,7 +41,11 @@ async function createBlockedKey(queue, orderingKey, taskKeys, error) {
   await callApi("PUT", `queues/${queue}`, { orderingGroup: queue, partitionCount: 2 });
   await callApi("POST", "tasks", { tasks: taskKeys.map((taskKey) => ({ queue, taskKey, orderingKey, payload: "" })) });
   for (const permanent of [false, true]) {
-    const { tasks } = await callApi("POST", "leases", { queues: [queue], waitMillis: 20_000, workerId: `worker ${orderingKey}` });
+    const { tasks } = await callApi("POST", "leases", {
+      queues: [queue],
+      waitMillis: 20_000,
+      workerId: `worker ${orderingKey}`,
+    });
     await callApi("POST", "leases/fail", { receipt: tasks[0].receipt, error, permanent, retryDelayMillis: 0 });
   }
 }
@@ -52,7 +56,10 @@ async function usePage(token, steps) {
   page.setDefaultTimeout(TIMEOUT_MILLIS);
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => message.text().startsWith("Failed to load resource") || problems.push(message.text()));
+  page.on(
+    "console",
+    (message) => message.text().startsWith("Failed to load resource") || problems.push(message.text()),
+  );
   page.on("request", (request) => request.url().startsWith(`${cluster.origin}/`) || problems.push(request.url()));
   await page.goto(cluster.origin);
   await page.getByLabel("Token").fill(token);
@@ -68,7 +75,8 @@ async function searchText(page, text) {
 }
 
 const waitForHeading = (page, text) => page.getByRole("heading", { level: 1 }).filter({ hasText: text }).waitFor();
-const saveScreenshot = (page, name) => page.screenshot({ path: getPath(`target/screenshots/${name}.png`), animations: "disabled" });
+const saveScreenshot = (page, name) =>
+  page.screenshot({ path: getPath(`target/screenshots/${name}.png`), animations: "disabled" });
 const clickButton = (scope, name) => scope.getByRole("button", { name, exact: true }).click();
 
 async function confirmAction(page, name) {
@@ -84,7 +92,11 @@ test("finds a stuck account, shows the blocking task and retries it", async () =
     await saveScreenshot(page, "overview");
     await searchText(page, "account-7");
     await page.getByText("Task charge-81 blocks this key").waitFor();
-    assert.deepEqual(await page.locator(".chain td:first-child").allInnerTexts(), ["charge-81", "refund-81", "charge-82"]);
+    assert.deepEqual(await page.locator(".chain td:first-child").allInnerTexts(), [
+      "charge-81",
+      "refund-81",
+      "charge-82",
+    ]);
     assert.deepEqual(await page.locator(".attempt h3").allInnerTexts(), ["Attempt 2", "Attempt 1"]);
     await saveScreenshot(page, "key");
 
@@ -94,7 +106,10 @@ test("finds a stuck account, shows the blocking task and retries it", async () =
     await waitForHeading(page, "awaiting worker");
   });
   const task = await callApi("GET", "queues/charges/tasks/charge-81?orderingKey=account-7");
-  assert.deepEqual([task.state, task.history.at(-1).actor, task.history.at(-1).detail], ["ready", "admin", "issuer is back"]);
+  assert.deepEqual(
+    [task.state, task.history.at(-1).actor, task.history.at(-1).detail],
+    ["ready", "admin", "issuer is back"],
+  );
 });
 
 test("cancels only after a choice for the successors, and pauses a key", async () => {
@@ -142,7 +157,9 @@ test("renders users' markup as text", async () => {
 });
 
 test("pages and filters the queues, pauses one and retries all its tasks", async () => {
-  await Promise.all(Array.from({ length: 60 }, (_, index) => callApi("PUT", `queues/shop-${100 + index}`, { orderingGroup: "shops" })));
+  await Promise.all(
+    Array.from({ length: 60 }, (_, index) => callApi("PUT", `queues/shop-${100 + index}`, { orderingGroup: "shops" })),
+  );
   await createBlockedKey("shop-transfers", "shop-1", ["transfer-1"], "timeout");
   await usePage(cluster.adminToken, async (page) => {
     await page.getByRole("link", { name: "Queues", exact: true }).click();
@@ -189,17 +206,24 @@ test("exports every metric that the alert rules and the Grafana dashboard use", 
   await callApi("POST", "queues/metrics/tasks", { taskKey: "ready", payload: "" });
   await sleep(1_100); // A broker reuses its last count of the backlog for a second.
   const brokers = cluster.nodes.filter((node) => node.role === "broker");
-  const pages = await Promise.all(brokers.map(async (node) => (await api.get(`https://${node.httpAddress}/metrics`)).text()));
+  const pages = await Promise.all(
+    brokers.map(async (node) => (await api.get(`https://${node.httpAddress}/metrics`)).text()),
+  );
   const rules = readFileSync(getPath("../monitoring/alerts.yml"), "utf8");
   const panels = readFileSync(getPath("../monitoring/grafana-dashboard.json"), "utf8");
-  for (const name of new Set((rules + panels).match(/fenceq_\w+/g))) assert.match(pages.join(""), new RegExp(`^${name}[ {]`, "m"));
+  for (const name of new Set((rules + panels).match(/fenceq_\w+/g)))
+    assert.match(pages.join(""), new RegExp(`^${name}[ {]`, "m"));
   const runbook = readFileSync(getPath("../docs/runbook.md"), "utf8");
   for (const [, alert] of rules.matchAll(/alert: (\w+)/g)) assert.ok(runbook.includes(`\n## ${alert}\n`), alert);
 
-  if (spawnSync("promtool", ["--version"]).error) return context.diagnostic("promtool is not installed: the metrics' format was not checked");
+  if (spawnSync("promtool", ["--version"]).error)
+    return context.diagnostic("promtool is not installed: the metrics' format was not checked");
   for (const input of pages) execFileSync("promtool", ["check", "metrics"], { input });
   const queries = JSON.parse(panels).panels.flatMap((panel) => panel.targets);
-  const recordingRules = queries.map(({ expr }, index) => ({ record: `panel:${index}`, expr: expr.replaceAll("$__rate_interval", "1m") }));
+  const recordingRules = queries.map(({ expr }, index) => ({
+    record: `panel:${index}`,
+    expr: expr.replaceAll("$__rate_interval", "1m"),
+  }));
   const rulesFile = `${cluster.directory}/panels.yml`;
   writeFileSync(rulesFile, JSON.stringify({ groups: [{ name: "panels", rules: recordingRules }] }));
   execFileSync("promtool", ["check", "rules", rulesFile]);

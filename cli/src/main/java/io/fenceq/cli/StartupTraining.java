@@ -6,6 +6,7 @@ import io.fenceq.client.WorkerOptions;
 import io.fenceq.embedded.EmbeddedServer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -35,6 +36,10 @@ final class StartupTraining {
                 var client = FenceqClient.connect(server.getAddress())) {
             client.createQueue(NAME, NAME);
             client.enqueueTask(NAME, TaskRequest.of(NAME, NAME).withOrderingKey(NAME));
+            for (String command : List.of("search " + NAME, "queue list", "queue list --json", "cluster status")) {
+                FenceqCommand.createCommandLine()
+                        .execute((command + " --address=" + server.getAddress()).split(" ", -1));
+            }
             CompletableFuture<Boolean> handled = new CompletableFuture<>();
             client.startWorker(NAME, WorkerOptions.getDefaults(), task -> handled.complete(true));
             handled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -16,7 +16,12 @@ export function createPauseButton(noun, segments, isPaused) {
   };
   if (isPaused) return createButton(`Resume ${noun}`, () => runChange(sendPause), "primary");
   return createButton(`Pause ${noun}`, () =>
-    showDialog(`Pause the ${noun}?`, ["Hand-outs stop until it is resumed. Enqueues and running attempts continue."], "Pause", sendPause),
+    showDialog(
+      `Pause the ${noun}?`,
+      ["Hand-outs stop until it is resumed. Enqueues and running attempts continue."],
+      "Pause",
+      sendPause,
+    ),
   );
 }
 
@@ -24,15 +29,20 @@ export function createPauseButton(noun, segments, isPaused) {
 export function createRepairButtons(task) {
   const actions = listRepairs(task.state).filter((action) => action !== "retry" || task.attempt > 0);
   return actions.map((action) =>
-    createRepairButton(action, "task", ["Task ", createUserText(task.taskKey), ` of queue ${task.queue}`], async (fields) => {
-      const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
-        ...fields,
-        orderingKey: task.orderingKey,
-        expectedTaskId: task.taskId,
-        expectedState: task.state,
-      });
-      return `The task is ${formatConstant(result.state)}.`;
-    }),
+    createRepairButton(
+      action,
+      "task",
+      ["Task ", createUserText(task.taskKey), ` of queue ${task.queue}`],
+      async (fields) => {
+        const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
+          ...fields,
+          orderingKey: task.orderingKey,
+          expectedTaskId: task.taskId,
+          expectedState: task.state,
+        });
+        return `The task is ${formatConstant(result.state)}.`;
+      },
+    ),
   );
 }
 
@@ -46,7 +56,12 @@ export function createBulkRepairButton(queue, state, taskCount) {
     let matchCount = 0;
     let pageToken = "";
     do {
-      const page = await sendChange("POST", ["queues", queue, "repair"], { ...fields, state, pageToken, pageSize: REPAIR_PAGE_SIZE });
+      const page = await sendChange("POST", ["queues", queue, "repair"], {
+        ...fields,
+        state,
+        pageToken,
+        pageSize: REPAIR_PAGE_SIZE,
+      });
       matchCount += page.results.length;
       repairedCount += page.results.filter((result) => !result.problem).length;
       pageToken = page.nextPageToken;
@@ -69,7 +84,11 @@ function listRepairs(state) {
 function createRepairButton(action, noun, subject, sendRepair) {
   const label = `${REPAIR_LABELS[action]} ${noun}`;
   const createChoice = (value, text) =>
-    createElement("label.choice", createElement("input", { type: "radio", name: "successors", value, required: "" }), text);
+    createElement(
+      "label.choice",
+      createElement("input", { type: "radio", name: "successors", value, required: "" }),
+      text,
+    );
   const openDialog = () => {
     const content = [
       createElement("p", subject),
@@ -78,7 +97,11 @@ function createRepairButton(action, noun, subject, sendRepair) {
         createChoice("releaseSuccessors", "Run without it"),
         createChoice("cancelSuccessors", "Are all cancelled too"),
       ],
-      createElement("label", "Reason, for the task's history", createElement("input", { name: "reason", autocomplete: "off" })),
+      createElement(
+        "label",
+        "Reason, for the task's history",
+        createElement("input", { name: "reason", autocomplete: "off" }),
+      ),
     ];
     showDialog(`${label}?`, content, label, (fields) => sendRepair({ action, ...fields }), action === "cancel");
   };
@@ -113,7 +136,10 @@ async function runChange(sendChanges) {
   const notice = document.getElementById("notice");
   const showNotice = (text, isFailure) => {
     clearTimeout(noticeTimer);
-    notice.replaceChildren(createUserText(text), isFailure ? createButton("Dismiss", () => (notice.hidden = true)) : "");
+    notice.replaceChildren(
+      createUserText(text),
+      isFailure ? createButton("Dismiss", () => (notice.hidden = true)) : "",
+    );
     notice.classList.toggle("failure", isFailure);
     notice.hidden = false;
   };

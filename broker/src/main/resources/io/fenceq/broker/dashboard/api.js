@@ -51,7 +51,10 @@ async function sendRequest(method, segments, query, body) {
     });
     result = await response.json();
   } catch (failure) {
-    throw new ApiError(method === "GET" ? "UNAVAILABLE" : "OUTCOME_UNKNOWN", `the broker did not answer: ${failure.message}`);
+    throw new ApiError(
+      method === "GET" ? "UNAVAILABLE" : "OUTCOME_UNKNOWN",
+      `the broker did not answer: ${failure.message}`,
+    );
   }
   if (!response.ok) throw new ApiError(result.code, result.detail);
   return result;

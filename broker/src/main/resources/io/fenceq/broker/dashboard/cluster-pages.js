@@ -1,8 +1,17 @@
 // The overview, and the page of brokers and replicas.
 
 import { fetchResource } from "./api.js";
-import { createChart } from "./chart.js";
-import { createBadge, createCard, createElement, createHeading, createLink, createTable, formatCount, formatDuration } from "./dom.js";
+import { createChart, createLinearScale, createLogarithmicScale } from "./chart.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createHeading,
+  createLink,
+  createTable,
+  formatCount,
+  formatDuration,
+} from "./dom.js";
 import { createCountColumns } from "./queue-pages.js";
 
 const HISTORY_SECONDS = 600;
@@ -16,9 +25,17 @@ export async function renderOverview() {
   const cluster = await fetchClusterWithHistory();
   const { counts, topQueues, oldestReadyMillis, partitionCount } = cluster.backlog;
   const createTile = (title, value, note, isAlarming = false) =>
-    createElement(isAlarming ? "div.card.tile.alarm" : "div.card.tile", createElement("p.muted", title), createElement("strong", value), createElement("p.muted", note));
+    createElement(
+      isAlarming ? "div.card.tile.alarm" : "div.card.tile",
+      createElement("p.muted", title),
+      createElement("strong", value),
+      createElement("p.muted", note),
+    );
   const urgentQueues = topQueues.toSorted(
-    (a, b) => b.counts.blocked - a.counts.blocked || b.counts.deadLettered - a.counts.deadLettered || b.oldestReadyMillis - a.oldestReadyMillis,
+    (a, b) =>
+      b.counts.blocked - a.counts.blocked ||
+      b.counts.deadLettered - a.counts.deadLettered ||
+      b.oldestReadyMillis - a.oldestReadyMillis,
   );
   const summary = `${formatCount(partitionCount)} queue partitions on ${cluster.brokers.length} brokers`;
   // The last sample can lack the brokers whose clocks are behind.
@@ -28,7 +45,11 @@ export async function renderOverview() {
     createElement(
       "div.tiles",
       createTile("Blocked", formatCount(counts.blocked), "need a retry or a cancellation", counts.blocked > 0),
-      createTile("Ready", formatCount(counts.ready), counts.ready > 0 ? `oldest for ${formatDuration(oldestReadyMillis)}` : "for a worker"),
+      createTile(
+        "Ready",
+        formatCount(counts.ready),
+        counts.ready > 0 ? `oldest for ${formatDuration(oldestReadyMillis)}` : "for a worker",
+      ),
       createTile("Leased", formatCount(counts.leased), "running on workers"),
       createTile("Waiting", formatCount(counts.waiting), "for their ordering key"),
       createTile("Delayed", formatCount(counts.delayed), "scheduled or backing off"),
@@ -44,6 +65,7 @@ export async function renderOverview() {
           { field: "completedPerSecond", label: "completed" },
           { field: "failedPerSecond", label: "failed" },
         ],
+        createLinearScale,
         formatCount,
       ),
       createChart(
@@ -54,6 +76,7 @@ export async function renderOverview() {
           { field: "dispatchP50Millis", label: "dispatch p50" },
           { field: "dispatchP99Millis", label: "dispatch p99" },
         ],
+        createLogarithmicScale,
         formatDuration,
       ),
     ),
@@ -61,9 +84,16 @@ export async function renderOverview() {
       "Queues that need attention",
       createTable(
         [
-          { title: "Queue", render: ({ queue, paused }) => [createLink("queue", { queue }, queue), paused && createBadge("paused")] },
+          {
+            title: "Queue",
+            render: ({ queue, paused }) => [createLink("queue", { queue }, queue), paused && createBadge("paused")],
+          },
           ...createCountColumns(["blocked", "deadLettered", "ready", "leased", "waiting", "delayed"]),
-          { title: "Oldest ready", isNumeric: true, render: (queue) => (queue.counts.ready > 0 ? formatDuration(queue.oldestReadyMillis) : "") },
+          {
+            title: "Oldest ready",
+            isNumeric: true,
+            render: (queue) => (queue.counts.ready > 0 ? formatDuration(queue.oldestReadyMillis) : ""),
+          },
         ],
         urgentQueues.slice(0, MAX_SHOWN_QUEUES),
         "No queue has an unfinished task.",
@@ -79,7 +109,11 @@ export async function renderCluster() {
   const formatGibibytes = (bytes) => formatCount(bytes / 2 ** 30);
   const renderIfReachable = (render) => (replica) => (replica.role === "unreachable" ? "" : render(replica));
   return [
-    createHeading(`${formatCount(countOwnedShards(cluster))} of ${formatCount(cluster.shardCount)} shards have an owner`, "Cluster", createHealthBadge(cluster)),
+    createHeading(
+      `${formatCount(countOwnedShards(cluster))} of ${formatCount(cluster.shardCount)} shards have an owner`,
+      "Cluster",
+      createHealthBadge(cluster),
+    ),
     createCard(
       "Brokers",
       createTable(
@@ -89,9 +123,14 @@ export async function renderCluster() {
           { title: "Address", render: (broker) => broker.address },
           {
             title: "Shards",
-            render: ({ ownedShardCount = 0, assignedShardCount }) => createMeter(ownedShardCount, maxShardCount, `owns ${ownedShardCount} of ${assignedShardCount} assigned`),
+            render: ({ ownedShardCount = 0, assignedShardCount }) =>
+              createMeter(ownedShardCount, maxShardCount, `owns ${ownedShardCount} of ${assignedShardCount} assigned`),
           },
-          { title: "Uptime", isNumeric: true, render: (broker) => (broker.uptimeMillis === undefined ? "" : formatDuration(broker.uptimeMillis)) },
+          {
+            title: "Uptime",
+            isNumeric: true,
+            render: (broker) => (broker.uptimeMillis === undefined ? "" : formatDuration(broker.uptimeMillis)),
+          },
         ],
         cluster.brokers,
         "No broker is a member.",
@@ -107,11 +146,23 @@ export async function renderCluster() {
           {
             title: "Disk",
             render: renderIfReachable(({ diskFreeBytes, diskTotalBytes }) =>
-              createMeter(diskTotalBytes - diskFreeBytes, diskTotalBytes, `${formatGibibytes(diskFreeBytes)} of ${formatGibibytes(diskTotalBytes)} GiB free`),
+              createMeter(
+                diskTotalBytes - diskFreeBytes,
+                diskTotalBytes,
+                `${formatGibibytes(diskFreeBytes)} of ${formatGibibytes(diskTotalBytes)} GiB free`,
+              ),
             ),
           },
-          { title: "Applied index", isNumeric: true, render: renderIfReachable((replica) => formatCount(replica.appliedIndex)) },
-          { title: "Lag in entries", isNumeric: true, render: renderIfReachable((replica) => formatCount(replica.lagEntries)) },
+          {
+            title: "Applied index",
+            isNumeric: true,
+            render: renderIfReachable((replica) => formatCount(replica.appliedIndex)),
+          },
+          {
+            title: "Lag in entries",
+            isNumeric: true,
+            render: renderIfReachable((replica) => formatCount(replica.lagEntries)),
+          },
         ],
         cluster.replicas,
         "This store does not report its replicas.",

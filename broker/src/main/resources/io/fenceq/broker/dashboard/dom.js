@@ -51,7 +51,10 @@ export function createLink(page, parameters, ...content) {
 
 /** Shows invisible characters as escapes, and isolates the text's direction from its surroundings. */
 export function createUserText(text) {
-  const visibleText = text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+  const visibleText = text.replace(
+    /(?![\n\t])[\p{Cc}\p{Cf}]/gu,
+    (character) => `\\u{${character.codePointAt(0).toString(16)}}`,
+  );
   return createElement("bdi", visibleText);
 }
 
@@ -79,20 +82,32 @@ export function createCard(title, ...content) {
 export function createTable(columns, items, emptyText) {
   if (items.length === 0) return createElement("p.empty", emptyText);
   const createRow = (tag, getContent) =>
-    createElement("tr", columns.map((column) => createElement(column.isNumeric ? `${tag}.number` : tag, getContent(column))));
+    createElement(
+      "tr",
+      columns.map((column) => createElement(column.isNumeric ? `${tag}.number` : tag, getContent(column))),
+    );
   return createElement(
     "div.scroll",
     createElement(
       "table",
-      createElement("thead", createRow("th", (column) => column.title)),
-      createElement("tbody", items.map((item) => createRow("td", (column) => column.render(item)))),
+      createElement(
+        "thead",
+        createRow("th", (column) => column.title),
+      ),
+      createElement(
+        "tbody",
+        items.map((item) => createRow("td", (column) => column.render(item))),
+      ),
     ),
   );
 }
 
 export function createFacts(valuesByName) {
   const entries = Object.entries(valuesByName).filter(([, value]) => value);
-  return createElement("dl", entries.map(([name, value]) => createElement("div", createElement("dt", name), createElement("dd", value))));
+  return createElement(
+    "dl",
+    entries.map(([name, value]) => createElement("div", createElement("dt", name), createElement("dd", value))),
+  );
 }
 
 /** Links to the next page of a listing, and back to the first. */
@@ -108,7 +123,7 @@ export function createPager(page, parameters, nextPageToken) {
 }
 
 export function formatConstant(name) {
-  return name.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
+  return name === "deadLettered" ? "dead-lettered" : name.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
 }
 
 const COUNT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
@@ -119,7 +134,12 @@ export function formatCount(count) {
 
 export function formatDuration(millis) {
   if (millis < 1_000) return `${Number(Math.max(0, millis).toPrecision(millis < 10 ? 2 : 3))} ms`;
-  const [unit, unitMillis] = [["d", 86_400_000], ["h", 3_600_000], ["min", 60_000], ["s", 1_000]].find(([, size]) => millis >= size);
+  const [unit, unitMillis] = [
+    ["d", 86_400_000],
+    ["h", 3_600_000],
+    ["min", 60_000],
+    ["s", 1_000],
+  ].find(([, size]) => millis >= size);
   const count = millis / unitMillis;
   return `${Number(count.toFixed(count < 10 ? 1 : 0))} ${unit}`;
 }

@@ -33,7 +33,8 @@ async function loadPage(isRefresh) {
   const isCurrent = () => loadNumber === loadCount;
   const [page, query] = location.hash.slice("#/".length).split("?");
   const render = RENDERERS_BY_PAGE.get(page) ?? renderOverview;
-  for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === formatRoute(page) ? "page" : null;
+  for (const link of document.querySelectorAll("header nav a"))
+    link.ariaCurrent = link.hash === formatRoute(page) ? "page" : null;
   signOutButton.hidden = getToken() === null;
   main.ariaBusy = String(!isRefresh);
 
@@ -76,8 +77,21 @@ function createSignInForm() {
     "form.card.sign-in",
     { onsubmit },
     createElement("h1", "Sign in"),
-    createElement("p.muted", 'This cluster requires a token from "fenceq token create". The browser keeps it until this tab is closed.'),
-    createElement("label", "Token", createElement("input", { type: "password", name: "token", required: "", pattern: " *[!-~]+ *", autocomplete: "off" })),
+    createElement(
+      "p.muted",
+      'This cluster requires a token from "fenceq token create". The browser keeps it until this tab is closed.',
+    ),
+    createElement(
+      "label",
+      "Token",
+      createElement("input", {
+        type: "password",
+        name: "token",
+        required: "",
+        pattern: " *[!-~]+ *",
+        autocomplete: "off",
+      }),
+    ),
     createElement("button.primary", "Sign in"),
   );
 }

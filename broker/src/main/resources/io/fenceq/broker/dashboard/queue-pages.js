@@ -3,8 +3,19 @@
 import { createBulkRepairButton, createPauseButton } from "./actions.js";
 import { fetchResource } from "./api.js";
 import {
-  createBadge, createCard, createElement, createFacts, createHeading, createLink, createPager, createTable, createUserText,
-  formatConstant, formatCount, formatDuration, formatRoute,
+  createBadge,
+  createCard,
+  createElement,
+  createFacts,
+  createHeading,
+  createLink,
+  createPager,
+  createTable,
+  createUserText,
+  formatConstant,
+  formatCount,
+  formatDuration,
+  formatRoute,
 } from "./dom.js";
 import { TASK_COLUMNS } from "./task-pages.js";
 
@@ -34,7 +45,10 @@ export async function fetchQueues(prefix = "", pageToken = "") {
 
 export function createQueueTable(queues) {
   const columns = [
-    { title: "Queue", render: ({ queue, paused }) => [createLink("queue", { queue }, queue), paused && createBadge("paused")] },
+    {
+      title: "Queue",
+      render: ({ queue, paused }) => [createLink("queue", { queue }, queue), paused && createBadge("paused")],
+    },
     { title: "Ordering group", render: (queue) => queue.orderingGroup },
     ...createCountColumns([...LISTED_STATES, "completed"]),
   ];
@@ -61,25 +75,45 @@ export async function renderQueue(parameters) {
   const queue = await fetchResource(["queues", name]);
   const state = parameters.state ?? LISTED_STATES.find((candidate) => queue.counts[candidate] > 0) ?? "ready";
   // Keeps the tab from changing under the operator when the counts do.
-  if (parameters.state === undefined && parameters.isCurrent()) history.replaceState(null, "", formatRoute("queue", { queue: name, state }));
-  const page = await fetchResource(["queues", name, "tasks"], { state, pageToken: parameters.pageToken, pageSize: PAGE_SIZE });
+  if (parameters.state === undefined && parameters.isCurrent())
+    history.replaceState(null, "", formatRoute("queue", { queue: name, state }));
+  const page = await fetchResource(["queues", name, "tasks"], {
+    state,
+    pageToken: parameters.pageToken,
+    pageSize: PAGE_SIZE,
+  });
   const tabs = LISTED_STATES.map((tabState) =>
     createElement(
       "a",
       { href: formatRoute("queue", { queue: name, state: tabState }), "aria-current": tabState === state && "page" },
       formatConstant(tabState),
-      createElement(queue.counts[tabState] > 0 && ALARMING_STATES.includes(tabState) ? "b.alarm" : "b", formatCount(queue.counts[tabState])),
+      createElement(
+        queue.counts[tabState] > 0 && ALARMING_STATES.includes(tabState) ? "b.alarm" : "b",
+        formatCount(queue.counts[tabState]),
+      ),
     ),
   );
   return [
-    createHeading("Queue", [name, queue.paused && createBadge("paused")], createPauseButton("queue", ["queues", name], queue.paused)),
+    createHeading(
+      "Queue",
+      [name, queue.paused && createBadge("paused")],
+      createPauseButton("queue", ["queues", name], queue.paused),
+    ),
     createElement(
       "section.card",
       createElement("div.tabs", createElement("nav", tabs), createBulkRepairButton(name, state, queue.counts[state])),
-      createTable(TASK_COLUMNS, page.tasks, page.nextPageToken ? "No task in these partitions." : `No task is ${formatConstant(state)}.`),
+      createTable(
+        TASK_COLUMNS,
+        page.tasks,
+        page.nextPageToken ? "No task in these partitions." : `No task is ${formatConstant(state)}.`,
+      ),
       createPager("queue", { queue: name, state, pageToken: parameters.pageToken }, page.nextPageToken),
     ),
-    createElement("div.columns", createCard("Settings", createSettings(queue)), createCard("Partitions", createPartitionTable(queue))),
+    createElement(
+      "div.columns",
+      createCard("Settings", createSettings(queue)),
+      createCard("Partitions", createPartitionTable(queue)),
+    ),
   ];
 }
 
@@ -94,7 +128,13 @@ function createSettings(queue) {
     "Rate limit": queue.maxDispatchPerSecond ? `${queue.maxDispatchPerSecond} per second` : "no limit",
     Completed: formatCount(queue.counts.completed),
     Cancelled: formatCount(queue.counts.cancelled),
-    Labels: Object.keys(queue.labels).length > 0 && createUserText(Object.entries(queue.labels).map((label) => label.join("=")).join("\n")),
+    Labels:
+      Object.keys(queue.labels).length > 0 &&
+      createUserText(
+        Object.entries(queue.labels)
+          .map((label) => label.join("="))
+          .join("\n"),
+      ),
   });
 }
 
@@ -109,6 +149,7 @@ function createPartitionTable({ partitions }) {
   ];
   return [
     createTable(columns, [...partitions.slice(0, MAX_SHOWN_PARTITIONS).entries()], ""),
-    partitions.length > MAX_SHOWN_PARTITIONS && createElement("p.empty", `"fenceq queue show" lists all ${partitions.length}.`),
+    partitions.length > MAX_SHOWN_PARTITIONS &&
+      createElement("p.empty", `"fenceq queue show" lists all ${partitions.length}.`),
   ];
 }

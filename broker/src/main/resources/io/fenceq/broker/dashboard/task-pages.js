@@ -3,8 +3,18 @@
 import { createPauseButton, createRepairButtons } from "./actions.js";
 import { fetchResource } from "./api.js";
 import {
-  createBadge, createCard, createElement, createFacts, createHeading, createLink, createPager, createTable, createUserText,
-  formatCount, formatDuration, formatTime,
+  createBadge,
+  createCard,
+  createElement,
+  createFacts,
+  createHeading,
+  createLink,
+  createPager,
+  createTable,
+  createUserText,
+  formatCount,
+  formatDuration,
+  formatTime,
 } from "./dom.js";
 
 const PAGE_SIZE = 25;
@@ -12,7 +22,11 @@ const PAGE_SIZE = 25;
 export const QUEUE_COLUMN = { title: "Queue", render: ({ queue }) => createLink("queue", { queue }, queue) };
 const TASK_KEY_COLUMN = { title: "Task key", render: createTaskLink };
 const STATE_COLUMN = { title: "State", render: (task) => createBadge(task.state) };
-const AGE_COLUMN = { title: "Age", isNumeric: true, render: (task) => (task.enqueuedAt ? formatDuration(Date.now() - task.enqueuedAt) : "") };
+const AGE_COLUMN = {
+  title: "Age",
+  isNumeric: true,
+  render: (task) => (task.enqueuedAt ? formatDuration(Date.now() - task.enqueuedAt) : ""),
+};
 
 export const TASK_COLUMNS = [
   TASK_KEY_COLUMN,
@@ -29,17 +43,26 @@ export async function renderKey({ queue = "", orderingKey = "", pageToken }) {
   const task = key.currentTask;
   const heading = createHeading(
     "Ordering key",
-    [createUserText(orderingKey), createBadge(key.status), key.paused && key.status !== "keyPaused" && createBadge("paused")],
+    [
+      createUserText(orderingKey),
+      createBadge(key.status),
+      key.paused && key.status !== "keyPaused" && createBadge("paused"),
+    ],
     createPauseButton("key", segments, key.paused),
   );
-  if (task === undefined) return [heading, createElement("section.card", createElement("p.empty", "The key has no unfinished task."))];
+  if (task === undefined)
+    return [heading, createElement("section.card", createElement("p.empty", "The key has no unfinished task."))];
 
   const lastError = findLastError(task);
   const diagnosis = createElement(
     key.status === "blocked" ? "section.card.diagnosis.alarm" : "section.card.diagnosis",
     createElement(
       "div",
-      createElement("p", createElement("b", "Task ", createTaskLink(task), ` ${describeStatus(key)}.`), ` Tasks waiting behind it: ${formatCount(key.successorCount)}.`),
+      createElement(
+        "p",
+        createElement("b", "Task ", createTaskLink(task), ` ${describeStatus(key)}.`),
+        ` Tasks waiting behind it: ${formatCount(key.successorCount)}.`,
+      ),
       lastError !== "" && createElement("pre", createUserText(lastError)),
     ),
     createElement(
@@ -48,13 +71,22 @@ export async function renderKey({ queue = "", orderingKey = "", pageToken }) {
       createRepairButtons(task),
     ),
   );
-  const chain = createTable([TASK_KEY_COLUMN, QUEUE_COLUMN, STATE_COLUMN, AGE_COLUMN], pageToken ? key.successors : [task, ...key.successors], "No further task.");
+  const chain = createTable(
+    [TASK_KEY_COLUMN, QUEUE_COLUMN, STATE_COLUMN, AGE_COLUMN],
+    pageToken ? key.successors : [task, ...key.successors],
+    "No further task.",
+  );
   return [
     heading,
     diagnosis,
     createElement(
       "div.columns",
-      createElement("section.card.chain", createElement("h2", "Tasks in order"), chain, createPager("key", { queue, orderingKey, pageToken }, key.nextPageToken)),
+      createElement(
+        "section.card.chain",
+        createElement("h2", "Tasks in order"),
+        chain,
+        createPager("key", { queue, orderingKey, pageToken }, key.nextPageToken),
+      ),
       createHistory(task),
     ),
   ];
@@ -70,7 +102,8 @@ export async function renderTask({ queue = "", taskKey = "", orderingKey }) {
     Attempts: String(task.attempt),
     Failures: String(task.failureCount),
     Enqueued: task.enqueuedAt && formatTime(task.enqueuedAt),
-    [task.state === "leased" ? "Lease ends in" : "Ready in"]: task.remainingMillis && formatDuration(task.remainingMillis),
+    [task.state === "leased" ? "Lease ends in" : "Ready in"]:
+      task.remainingMillis && formatDuration(task.remainingMillis),
   });
   return [
     createHeading("Task", [createUserText(taskKey), createBadge(task.state)], createRepairButtons(task)),
@@ -84,7 +117,9 @@ async function fetchTask(queue, taskKey, orderingKey) {
     return await fetchResource(["queues", queue, "tasks", taskKey], { orderingKey });
   } catch (failure) {
     if (failure.code !== "TASK_NOT_FOUND" || orderingKey !== undefined) throw failure;
-    const task = (await fetchResource(["search"], { text: taskKey, prefix: queue })).tasks.find((match) => match.queue === queue);
+    const task = (await fetchResource(["search"], { text: taskKey, prefix: queue })).tasks.find(
+      (match) => match.queue === queue,
+    );
     if (task === undefined) throw failure;
     return task;
   }
@@ -124,7 +159,12 @@ function createHistory(task) {
   const createEvent = (event) =>
     createElement(
       "li",
-      createElement("p", createBadge(event.type), event.actor !== "" && ["by ", createUserText(event.actor)], createElement("time.muted", formatTime(event.time))),
+      createElement(
+        "p",
+        createBadge(event.type),
+        event.actor !== "" && ["by ", createUserText(event.actor)],
+        createElement("time.muted", formatTime(event.time)),
+      ),
       event.detail !== "" && createElement("pre", createUserText(event.detail)),
     );
   const attempts = [...Map.groupBy(task.history.toReversed(), (event) => event.attempt)];
@@ -132,7 +172,11 @@ function createHistory(task) {
     "Attempt history",
     attempts.length === 0 && createElement("p.empty", "The task has not been handed out."),
     attempts.map(([attempt, events]) =>
-      createElement("div.attempt", createElement("h3", attempt > 0 ? `Attempt ${attempt}` : "No attempt"), createElement("ol", events.map(createEvent))),
+      createElement(
+        "div.attempt",
+        createElement("h3", attempt > 0 ? `Attempt ${attempt}` : "No attempt"),
+        createElement("ol", events.map(createEvent)),
+      ),
     ),
   );
 }

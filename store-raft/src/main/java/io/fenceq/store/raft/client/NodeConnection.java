@@ -144,7 +144,7 @@ final class NodeConnection implements ConnectionListener {
         if (type == Messages.NODE_STATE) {
             state = NodeState.decode(frame);
             condition = "connected";
-            requestStatus();
+            if (status == null) requestStatus();
             listener.onStateChange();
         } else if (type == Messages.RESULT && requestId == STATUS_REQUEST_ID) {
             status = NodeStatus.decode(frame);

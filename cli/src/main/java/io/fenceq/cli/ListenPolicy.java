@@ -3,7 +3,6 @@ package io.fenceq.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.transport.Addresses;
-import java.net.InetSocketAddress;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
@@ -21,9 +20,7 @@ final class ListenPolicy {
 
     /** Checks the address of a port that lacks the protection that {@code missingOptions} would turn on. */
     void checkUnprotectedAddress(String address, String missingOptions) {
-        var resolved = new InetSocketAddress(Addresses.parseAddress(address).getHost(), 0);
-        checkArgument(!resolved.isUnresolved(), "cannot listen on %s: unknown host", address);
-        if (resolved.getAddress().isLoopbackAddress()) return;
+        if (Addresses.isLoopback(address)) return;
         checkArgument(
                 isInsecureAccessAllowed,
                 "%s is not a loopback address, so it requires %s (see docs/security.md), or else %s",

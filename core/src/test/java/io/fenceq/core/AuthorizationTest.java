@@ -43,6 +43,7 @@ class AuthorizationTest {
         READ       | get_task {queue: '$.own' task_key: 't'}
         READ       | list_tasks {queue: '$.own' state: READY}
         READ       | get_ordering_key {queue: '$.own' ordering_key: 'k'}
+        READ       | search_tasks {text: 't' prefix: '$.'}
         READ       | list_queues {prefix: '$.'}
         ADMINISTER | create_queue {queue: '$.new' ordering_group: 'billing.own'}
         ADMINISTER | create_queue {queue: 'billing.new' ordering_group: '$.own'}
@@ -88,6 +89,18 @@ class AuthorizationTest {
                         .map(Queue::getQueue)
                         .toList());
         broker.assertFails(PERMISSION_DENIED, "list_queues {prefix: 'billing.' page_size: 1 page_token: 'a'}");
+    }
+
+    @Test
+    void searchesOnlyQueuesWithinTheScope() {
+        broker.enqueueTasks("billing.charges", "account", "task");
+        broker.enqueueTasks("risk.reviews", "account", "task");
+        broker.setPrincipal(BILLING);
+        var matches = broker.call("search_tasks {text: 'task'}").getSearchTasks();
+        assertEquals(
+                "billing.charges",
+                Iterables.getOnlyElement(matches.getTasksList()).getQueue());
+        broker.assertFails(PERMISSION_DENIED, "get_cluster {}");
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.transport.Addresses;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -45,12 +46,16 @@ public final class EmbeddedServer implements AutoCloseable {
     /**
      * Creates or reuses {@code dataDirectory}, and returns once the server accepts requests.
      *
-     * @param listenAddress host:port for clients; port 0 selects a free port
+     * @param listenAddress host:port for clients, on loopback; port 0 selects a free port
      * @param onFatalError receives a disk error or a violated invariant, after which the server serves nothing
      * @throws IOException with a one-line message, for example if the port or the directory is in use
      */
     public static EmbeddedServer start(Path dataDirectory, String listenAddress, Consumer<Throwable> onFatalError)
             throws IOException, InterruptedException {
+        if (!Addresses.isLoopback(listenAddress)) {
+            throw new IllegalArgumentException(
+                    "listenAddress must be on loopback, because the server has no TLS and no tokens: " + listenAddress);
+        }
         var brokerConfig = new BrokerConfig(
                 NODE_NAME, listenAddress, "127.0.0.1:0", null, 1, BrokerConfig.getDefaultBufferBudgetBytes());
         String storeAddress = findFreeAddress();

@@ -31,6 +31,12 @@ class EmbeddedServerTest {
     }
 
     @Test
+    void refusesAddressBeyondLoopback() {
+        var failure = assertThrows(IllegalArgumentException.class, () -> startServer("0.0.0.0:0"));
+        assertTrue(failure.getMessage().contains("must be on loopback"), failure.getMessage());
+    }
+
+    @Test
     void keepsTasksAcrossRestart() throws Exception {
         try (var server = startServer("127.0.0.1:0");
                 var client = FenceqClient.connect(server.getAddress())) {

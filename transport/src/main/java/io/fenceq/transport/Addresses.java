@@ -16,6 +16,15 @@ public final class Addresses {
         return parsed;
     }
 
+    /** Blocks for the name lookup. Throws {@link IllegalArgumentException} if the host is unknown. */
+    public static boolean isLoopback(String listenAddress) {
+        InetSocketAddress resolved = resolveAddress(parseAddress(listenAddress));
+        if (resolved.isUnresolved()) {
+            throw new IllegalArgumentException("cannot listen on " + listenAddress + ": unknown host");
+        }
+        return resolved.getAddress().isLoopbackAddress();
+    }
+
     /** Blocks for the name lookup. The result is unresolved if the host is unknown. */
     static InetSocketAddress resolveAddress(HostAndPort address) {
         return new InetSocketAddress(address.getHost(), address.getPort());

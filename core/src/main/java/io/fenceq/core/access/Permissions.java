@@ -101,21 +101,28 @@ public final class Permissions {
         };
     }
 
-    /** Limits a listing of queues to the principal's prefix, if exactly one of its selectors lies within the listing. */
+    /** Limits a listing of queues or a search to the principal's prefix, if the request covers exactly one. */
     public static Request narrowListing(Principal principal, Request request) {
-        if (!request.hasListQueues()) return request;
-        String prefix = request.getListQueues().getPrefix();
+        if (!request.hasListQueues() && !request.hasSearchTasks()) return request;
+        Request.Builder narrowed = request.toBuilder();
+        if (request.hasListQueues()) {
+            narrowed.getListQueuesBuilder()
+                    .setPrefix(narrowPrefix(principal, request.getListQueues().getPrefix()));
+        } else {
+            narrowed.getSearchTasksBuilder()
+                    .setPrefix(narrowPrefix(principal, request.getSearchTasks().getPrefix()));
+        }
+        return narrowed.build();
+    }
+
+    private static String narrowPrefix(Principal principal, String prefix) {
+        if (principal.canReach(Selectors.forPrefix(prefix))) return prefix;
         List<String> selectors = principal.selectors().stream()
                 .filter(selector -> selector.startsWith(prefix))
                 .toList();
-        if (principal.canReach(Selectors.forPrefix(prefix))
-                || selectors.size() != 1
-                || !Selectors.isPrefix(selectors.get(0))) {
-            return request;
-        }
-        return request.toBuilder()
-                .setListQueues(request.getListQueues().toBuilder().setPrefix(Selectors.getStem(selectors.get(0))))
-                .build();
+        return selectors.size() == 1 && Selectors.isPrefix(selectors.get(0))
+                ? Selectors.getStem(selectors.get(0))
+                : prefix;
     }
 
     private static @Nullable Problem findBatchProblem(Principal principal, List<EnqueueTaskRequest> tasks) {

@@ -24,9 +24,17 @@ A large young generation was expected to help G1 by making pauses rare, and gave
 is the page fault at the first touch of each heap page, which is slow in a VM. A broker's CPU time over the run was about the same
 with G1 (117-130 s) and ZGC (109-119 s).
 
+## First choice
+
+The nodes of a local cluster used ZGC when there are at least two cores per node; Shenandoah is missing from some JDK builds. Half of
+the heap limit is pre-touched and set as the soft limit, so that a cluster does not take 24 GiB at once. That combination is not
+among the runs above. On smaller machines G1 stayed, because a concurrent collector has no spare core there, and because ZGC cannot
+use the class data sharing archive.
+
 ## Choice
 
-The nodes of a local cluster use ZGC when there are at least two cores per node; Shenandoah is missing from some JDK builds. Half of
-the heap limit is pre-touched and set as the soft limit, so that a cluster does not take 24 GiB at once. That combination is not
-among the runs above. On smaller machines G1 stays, because a concurrent collector has no spare core there, and because ZGC cannot
-use the class data sharing archive.
+The parallel collector, which the first comparison left out, won once the core threads turned out to be the bottleneck: ZGC's
+barriers and 64-bit references cost them more than the pauses that it saves. On JDK 25, with other settings equal, dispatch p99 fell
+from 8.5 to 6.9 ms on `peer` and from 13.4 to 8.6 ms on `reference` (one run each; [event-loop-pacing.md](event-loop-pacing.md)).
+With a young generation of 2 GiB, a broker paused for 8-12 ms every 6-12 s. The cost: with a backlog of seconds in memory, young
+pauses reached 60-110 ms. The heap is pre-touched, on huge pages, when there are two cores per node.

@@ -28,6 +28,8 @@ const CHANNEL_OPTIONS = {
   "grpc.enable_http_proxy": 0,
   "grpc.service_config_disable_resolution": 1,
   "grpc.max_receive_message_length": 64 << 20,
+  // The default of 64 KiB limits a worker to that much per round trip. See journal/typescript-sdk.md.
+  "grpc-node.flow_control_window": 4 << 20,
 };
 
 /** Reads the files of `options` at once, so that a wrong path fails when the client is created. */

@@ -1,0 +1,40 @@
+# The TypeScript SDK
+
+## Problem
+
+A second SDK must keep the first one's call order, lease handling and recovery, and must not drift from it later.
+
+## Choices
+
+**A port, class by class.** The Java SDK's logic is already single-threaded and event-driven, so it maps to Node's event
+loop, and a change in one is easy to find in the other. The simulation runs only the Java classes.
+
+**One set of scenarios, written once.** Scenario files would need an interpreter with fault injection in each language.
+Instead `SdkScenarios` owns the cluster and a lossy proxy, and controls either SDK through six JSON commands.
+
+**What JavaScript changes.**
+
+- A wrong argument is a rejected promise, which does not stop the caller's next line. An exception before the sequencer would
+  let a refund overtake its invalid charge, so an invalid enqueue suspends its key like any other failure.
+- A `Buffer` is mutable and a retry may come seconds later, so the payload is copied at the call.
+- A `TextDecoder` drops a leading U+FEFF, which would give two task keys one idempotency key. Frames are decoded with `Buffer`.
+- Task IDs can exceed 2^53, so they are strings in messages and a `bigint` in a task.
+
+## The worst gap: the HTTP/2 window
+
+`bench/measure.js`, with a quarter to a half of its task counts, against `fenceq dev`. One run each on a 32-core machine at a
+load average near 60, so only the large differences count. The delay came from a loopback proxy that held each chunk for 1 ms in
+each direction.
+
+| Dispatch from a backlog, tasks/s | 256 B | 16 KiB | 1 MiB |
+|---|---|---|---|
+| Loopback, default window of 64 KiB | 33,971 | 10,157 | 171 |
+| Loopback, window of 4 MiB | 24,186 | 11,387 | 336 |
+| With delay, 64 KiB | 18,080 | 766 | 10 |
+| With delay, 4 MiB | 24,425 | 4,228 | 183 |
+
+Loopback hid the gap almost entirely. With the delay, the time from the call to the handler for 1 MiB fell from 115 to 29 ms.
+The window does not affect enqueues, which on loopback ran at 28,000 to 41,000, 6,000 to 8,100 and 210 to 300 tasks/s.
+
+The process spent about 30 us of CPU per small enqueue and 20 us per small dispatch. For 1 MiB it spent 3 to 5 ms each way, and
+the largest item of a CPU profile was garbage collection. A pool of buffers might reduce that; it was not tried.

@@ -10,7 +10,7 @@ A second SDK must keep the first one's call order, lease handling and recovery, 
 loop, and a change in one is easy to find in the other. The simulation runs only the Java classes.
 
 **One set of scenarios, written once.** Scenario files would need an interpreter with fault injection in each language.
-Instead `SdkScenarios` owns the cluster and a lossy proxy, and controls either SDK through six JSON commands.
+Instead `SdkScenarios` owns the cluster and a lossy proxy, and controls either SDK through a few JSON commands.
 
 **What JavaScript changes.**
 

@@ -43,6 +43,16 @@ export class FenceqClient {
   }
 
   /**
+   * Like successive calls of `enqueueTask`, except that the tasks with one ordering key, at most 1,000 and 4 MiB, are
+   * committed atomically: if one is refused, all are. Waits for every result, and rejects with the first failure.
+   */
+  async enqueueTasks(queue: string, tasks: readonly TaskRequest[]): Promise<EnqueueTaskResponse[]> {
+    const results = this.#producer.enqueueTasks(queue, tasks);
+    await Promise.allSettled(results);
+    return Promise.all(results);
+  }
+
+  /**
    * Accepts enqueues for `orderingKey` again after one to `queue` has failed. If its outcome was unknown, the failed
    * task can still be committed, after later ones.
    */

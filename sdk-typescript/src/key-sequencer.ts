@@ -12,6 +12,8 @@ const MAX_REJECTED_PER_KEY = 10_000;
 const MAX_BATCH_TASKS = 1_000;
 const MAX_BATCH_BYTES = 2 << 20;
 
+const UNRESOLVED_PREDECESSOR = createProblem("UNAVAILABLE", "an earlier task of its ordering key is unresolved");
+
 /** An enqueue that has no result yet, or the marker that a failed one leaves to suspend its ordering key. */
 export class PendingEnqueue {
   /**
@@ -24,6 +26,8 @@ export class PendingEnqueue {
   requiresResume = false;
   /** A batch with this task was refused, and each of its tasks needs its own result. */
   mustBeSentAlone = false;
+  /** The tasks, this one included, that are sent together or not at all. They share this list. */
+  atomicBatch?: PendingEnqueue[];
 
   constructor(
     readonly task: EnqueueTaskRequest,
@@ -49,6 +53,12 @@ class Lane {
   private batchBytes = 0;
 
   addToBatch(entry: PendingEnqueue): void {
+    const first = this.batch.at(0);
+    if (entry.atomicBatch ?? first?.atomicBatch) {
+      this.isBlocked = first !== undefined && first.atomicBatch !== entry.atomicBatch;
+      if (!this.isBlocked) this.batch.push(entry);
+      return;
+    }
     this.batchBytes += entry.byteCount;
     const isFull = this.batch.length === MAX_BATCH_TASKS || this.batchBytes > MAX_BATCH_BYTES;
     this.isBlocked = entry.mustBeSentAlone || isFull;
@@ -94,7 +104,7 @@ export class KeySequencer {
     }
     if (refusal) {
       this.fail(enqueue, refusal);
-    } else if (entries.length === 1 && !this.areAllKeysSuspended) {
+    } else if (entries.length === 1 && !this.areAllKeysSuspended && !enqueue.atomicBatch) {
       this.sendInOrder(key, [enqueue]);
       return;
     }
@@ -166,7 +176,17 @@ export class KeySequencer {
       for (const entry of entries) if (entry.isMarker()) this.removeMarker(entry);
     }
     this.removeFinishedEntries(key);
-    for (const lane of lanes.values()) if (lane.batch.length > 0) this.sendInOrder(key, lane.batch);
+    for (const lane of lanes.values()) if (lane.batch.length > 0) this.sendLane(key, lane.batch);
+  }
+
+  private sendLane(key: string, batch: PendingEnqueue[]): void {
+    if (batch[0].atomicBatch?.every((entry, index) => entry === batch[index]) ?? true) {
+      this.sendInOrder(key, batch);
+      return;
+    }
+    // The atomic batch repeats failed calls in another order, or a part of it has reached its deadline.
+    for (const entry of batch) this.fail(entry, UNRESOLVED_PREDECESSOR);
+    this.scheduleScan(key);
   }
 
   /** Returns the remaining entries. */
@@ -198,7 +218,7 @@ export class KeySequencer {
       const cause = `more than ${MAX_MARKERS} failed enqueues are unresolved`;
       this.reject(entry, `all ordering keys are suspended because ${cause}; call resumeAllOrderingKeys`);
     } else if (nowMillis >= entry.deadlineMillis || (mayBeSuspended && !mayAwaitLookup)) {
-      this.fail(entry, createProblem("UNAVAILABLE", "an earlier task of its ordering key is unresolved"));
+      this.fail(entry, UNRESOLVED_PREDECESSOR);
     }
   }
 
@@ -245,7 +265,7 @@ export class KeySequencer {
       if (!problem) {
         entry.state = "FINISHED";
         entry.succeed(getResult(response, index));
-      } else if (batch.length === 1 || (index === 0 && problem.retryable)) {
+      } else if (batch.length === 1 || entry.atomicBatch || (index === 0 && problem.retryable)) {
         if (problem.code === "QUEUE_NOT_FOUND") this.groups.forgetQueue(entry.task.queue);
         this.fail(entry, problem);
       } else {

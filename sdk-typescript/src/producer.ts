@@ -4,7 +4,7 @@ import type { LinkOpener } from "./grpc-link.js";
 import { KeySequencer, PendingEnqueue } from "./key-sequencer.js";
 import type { ClientSettings } from "./options.js";
 import { createProblem, Request } from "./protocol.js";
-import type { EnqueueTaskResponse, Operation, Problem, Response } from "./protocol.js";
+import type { EnqueueTaskRequest, EnqueueTaskResponse, Operation, Problem, Response } from "./protocol.js";
 import { RetryingCaller, type CallCallback } from "./retrying-caller.js";
 import { prepareTask, type TaskRequest } from "./task-request.js";
 import { getTimeMillis } from "./time.js";
@@ -31,21 +31,35 @@ export class Producer {
     return new Promise((resolve, reject) => {
       const { task, byteCount, refusal } = prepareTask(queue, request);
       const overload = this.reserveBuffer(byteCount);
-      const enqueue = new PendingEnqueue(
-        task,
-        byteCount,
-        this.computeDeadlineMillis(),
-        (response) => {
-          resolve(response);
-          this.releaseBuffer(byteCount);
-        },
-        (error) => {
-          reject(error);
-          this.releaseBuffer(byteCount);
-        },
-      );
+      const enqueue = this.createEnqueue(task, byteCount, this.computeDeadlineMillis(), resolve, reject);
       this.sequencer.add(enqueue, refusal ?? overload);
     });
+  }
+
+  enqueueTasks(queue: string, requests: readonly TaskRequest[]): Promise<EnqueueTaskResponse>[] {
+    const deadlineMillis = this.computeDeadlineMillis();
+    const batchesByKey = new Map<string, { enqueues: PendingEnqueue[]; refusal?: Problem }>();
+    const addTask = (request: TaskRequest) =>
+      new Promise<EnqueueTaskResponse>((resolve, reject) => {
+        const key = request.orderingKey;
+        if (key === undefined) {
+          resolve(this.enqueueTask(queue, request));
+          return;
+        }
+        const { task, byteCount, refusal } = prepareTask(queue, request);
+        const overload = this.reserveBuffer(byteCount);
+        const batch = batchesByKey.get(key) ?? { enqueues: [] };
+        batchesByKey.set(key, batch);
+        const enqueue = this.createEnqueue(task, byteCount, deadlineMillis, resolve, reject);
+        enqueue.atomicBatch = batch.enqueues;
+        batch.enqueues.push(enqueue);
+        batch.refusal ??= refusal ?? overload;
+      });
+    const results = requests.map(addTask);
+    for (const { enqueues, refusal } of batchesByKey.values()) {
+      for (const enqueue of enqueues) this.sequencer.add(enqueue, refusal);
+    }
+    return results;
   }
 
   call(operation: Operation, fields: object): Promise<Response> {
@@ -75,6 +89,28 @@ export class Producer {
       this.onTerminated = resolve;
       this.terminateIfIdle();
     });
+  }
+
+  private createEnqueue(
+    task: EnqueueTaskRequest,
+    byteCount: number,
+    deadlineMillis: number,
+    resolve: PendingEnqueue["succeed"],
+    reject: PendingEnqueue["fail"],
+  ): PendingEnqueue {
+    return new PendingEnqueue(
+      task,
+      byteCount,
+      deadlineMillis,
+      (response) => {
+        resolve(response);
+        this.releaseBuffer(byteCount);
+      },
+      (error) => {
+        reject(error);
+        this.releaseBuffer(byteCount);
+      },
+    );
   }
 
   private computeDeadlineMillis(): number {

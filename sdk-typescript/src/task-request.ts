@@ -11,6 +11,8 @@ export interface TaskRequest {
   headers?: Readonly<Record<string, string>>;
   /** The task is not handed out before this delay has passed, and holds its ordering key meanwhile. */
   delayMillis?: number;
+  /** Instead of `delayMillis`: the earliest hand-out, on the clock of the broker. */
+  runAt?: Date;
   traceContext?: TraceContext;
 }
 
@@ -40,6 +42,8 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
   };
   try {
     if (!Number.isSafeInteger(delayMillis)) throw new TypeError(`delayMillis must be an integer: ${delayMillis}`);
+    if (request.runAt !== undefined) task.runAt = request.runAt instanceof Date ? request.runAt.getTime() : NaN;
+    if (Number.isNaN(task.runAt)) throw new TypeError("runAt must be a valid Date");
     task.payload = copyPayload(request.payload);
     let byteCount = FIELD_OVERHEAD_BYTES + task.payload.length + measureText("queue", queue);
     byteCount += measureText("taskKey", taskKey);

@@ -38,6 +38,7 @@ const INVALID_FIELDS = [
   { taskKey: 81 },
   { taskKey: "\ud800" },
   { delayMillis: NaN },
+  { runAt: "tomorrow" },
   { headers: { retries: 3 } },
 ];
 for (const fields of INVALID_FIELDS) {

@@ -43,6 +43,9 @@ const COMMANDS = {
   async enqueueTask(task) {
     return (await client.enqueueTask(task.queue, task)).duplicate ? "DUPLICATE" : "OK";
   },
+  async enqueueTasks({ queue, tasks }) {
+    await client.enqueueTasks(queue, tasks);
+  },
   async resumeOrderingKey({ queue, orderingKey }) {
     client.resumeOrderingKey(queue, orderingKey);
   },

@@ -52,6 +52,13 @@ class JavaSdkScenarioTest extends SdkScenarios {
                     return client.enqueueTaskAsync(queue, createTask(command))
                             .thenApply(response -> response.getDuplicate() ? "DUPLICATE" : "OK");
                 }
+                case "enqueueTasks" -> {
+                    List<TaskRequest> tasks = command.get("tasks")
+                            .valueStream()
+                            .map(JavaDriver::createTask)
+                            .toList();
+                    return CompletableFuture.supplyAsync(() -> client.enqueueTasks(queue, tasks));
+                }
                 case "resumeOrderingKey" ->
                     client.resumeOrderingKey(queue, command.get("orderingKey").asText());
                 case "startWorker" -> {

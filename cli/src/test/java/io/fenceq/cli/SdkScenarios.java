@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,6 +138,18 @@ abstract class SdkScenarios {
         sdk.runCommand("resumeOrderingKey", Map.of("queue", queue, "orderingKey", KEY))
                 .get();
         assertEquals("OK", enqueueTask(sdk, "payout").get());
+    }
+
+    @Test
+    void commitsBatchOfOneKeyAtomically() throws Exception {
+        SdkDriver sdk = connect();
+        observer.enqueueTask(queue, TaskRequest.of("capture", "12.50 EUR").withOrderingKey(KEY));
+        assertEquals("TASK_KEY_CONFLICT", enqueueTasks(sdk, "charge", "capture"));
+        assertEquals(0, observer.getQueue(queue).getCounts().getWaiting());
+        sdk.runCommand("resumeOrderingKey", Map.of("queue", queue, "orderingKey", KEY))
+                .get();
+        assertEquals("OK", enqueueTasks(sdk, "charge", "refund"));
+        assertEquals(2, observer.getQueue(queue).getCounts().getWaiting());
     }
 
     @Test
@@ -340,6 +353,14 @@ abstract class SdkScenarios {
                         payload,
                         "traceContext",
                         trace));
+    }
+
+    private String enqueueTasks(SdkDriver sdk, String... taskKeys) throws Exception {
+        List<?> tasks = Stream.of(taskKeys)
+                .map(taskKey -> Map.of("taskKey", taskKey, "orderingKey", KEY, "payload", "", "traceContext", Map.of()))
+                .toList();
+        return sdk.runCommand("enqueueTasks", Map.of("queue", queue, "tasks", tasks))
+                .get();
     }
 
     private String startWorker(SdkDriver sdk, int concurrency, long leaseMillis, long attemptTimeoutMillis)

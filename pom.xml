@@ -29,6 +29,7 @@
     <module>verification</module>
     <module>embedded</module>
     <module>cli</module>
+    <module>examples</module>
     <module>compatibility</module>
   </modules>
 
@@ -148,6 +149,27 @@
             <artifactId>spotless-maven-plugin</artifactId>
             <executions><execution><phase>validate</phase><goals><goal>check</goal></goals></execution></executions>
           </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Adds sources and Javadoc to each artifact. bin/release uses it. -->
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <executions><execution><goals><goal>jar-no-fork</goal></goals></execution></executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.11.2</version>
+            <configuration><doclint>none</doclint><quiet>true</quiet><detectOfflineLinks>false</detectOfflineLinks></configuration>
+            <executions><execution><goals><goal>jar</goal></goals></execution></executions>
+          </plugin>
+          <plugin><artifactId>maven-install-plugin</artifactId><version>3.1.4</version></plugin>
+          <plugin><artifactId>maven-deploy-plugin</artifactId><version>3.1.4</version></plugin>
         </plugins>
       </build>
     </profile>

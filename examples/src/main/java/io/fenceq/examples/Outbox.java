@@ -1,0 +1,89 @@
+package io.fenceq.examples;
+
+import io.fenceq.client.FenceqClient;
+import io.fenceq.client.FenceqException;
+import io.fenceq.client.TaskRequest;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * A transactional outbox in PostgreSQL: a task is enqueued if and only if the transaction that added it commits, and
+ * the tasks of one ordering key are enqueued in the commit order of their transactions.
+ */
+public final class Outbox {
+    public static final String SCHEMA = """
+            CREATE TABLE outbox (
+                id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+                queue text NOT NULL,
+                ordering_key text NOT NULL,
+                task_key text NOT NULL,
+                payload bytea NOT NULL)""";
+
+    private static final int MAX_BATCH_ROWS = 1_000;
+
+    private Outbox() {}
+
+    /** Adds a task within the caller's {@code transaction}. */
+    public static void addTask(Connection transaction, String queue, String orderingKey, String taskKey, byte[] payload)
+            throws SQLException {
+        // IDs are assigned before the commit. The lock lasts until the commit, so a key's IDs are in commit order.
+        try (PreparedStatement lock =
+                        transaction.prepareStatement("SELECT pg_advisory_xact_lock(hashtextextended(?, 0))");
+                PreparedStatement insert =
+                        transaction.prepareStatement("INSERT INTO outbox VALUES (DEFAULT, ?, ?, ?, ?)")) {
+            lock.setString(1, orderingKey);
+            lock.execute();
+            insert.setString(1, queue);
+            insert.setString(2, orderingKey);
+            insert.setString(3, taskKey);
+            insert.setBytes(4, payload);
+            insert.executeUpdate();
+        }
+    }
+
+    /**
+     * Enqueues the oldest rows, deletes those that fenceq has confirmed, and returns their number. Call it in a loop, on
+     * a connection in auto-commit mode. After a crash, or with several relays, the task keys remove the duplicates.
+     *
+     * @throws FenceqException if a row was not enqueued; it and the later rows of its key stay for the next call
+     */
+    public static int relayTasks(Connection connection, FenceqClient client) throws SQLException {
+        Map<Long, CompletableFuture<?>> resultsById = new LinkedHashMap<>();
+        // It keeps no watermark, which would skip a row whose transaction commits after one with a higher ID.
+        try (PreparedStatement query = connection.prepareStatement("SELECT * FROM outbox ORDER BY id LIMIT ?")) {
+            query.setInt(1, MAX_BATCH_ROWS);
+            try (ResultSet row = query.executeQuery()) {
+                while (row.next()) {
+                    TaskRequest task = TaskRequest.of(row.getString("task_key"), row.getBytes("payload"))
+                            .withOrderingKey(row.getString("ordering_key"));
+                    resultsById.put(row.getLong("id"), client.enqueueTaskAsync(row.getString("queue"), task));
+                }
+            }
+        }
+
+        List<Long> confirmedIds = new ArrayList<>();
+        FenceqException firstFailure = null;
+        for (var result : resultsById.entrySet()) {
+            try {
+                result.getValue().join();
+                confirmedIds.add(result.getKey());
+            } catch (CompletionException e) {
+                if (firstFailure == null) firstFailure = (FenceqException) e.getCause();
+            }
+        }
+        try (PreparedStatement delete = connection.prepareStatement("DELETE FROM outbox WHERE id = ANY (?)")) {
+            delete.setArray(1, connection.createArrayOf("bigint", confirmedIds.toArray()));
+            delete.executeUpdate();
+        }
+        if (firstFailure != null) throw firstFailure;
+        return confirmedIds.size();
+    }
+}

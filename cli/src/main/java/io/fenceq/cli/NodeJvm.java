@@ -19,7 +19,7 @@ final class NodeJvm {
     private static final long MIN_HEAP_MEBIBYTES = 512;
     private static final long MAX_BROKER_HEAP_MEBIBYTES = 3072;
     /** With RocksDB's memory, a store node then stays under 4 GiB. */
-    private static final long MAX_STORE_HEAP_MEBIBYTES = 1280;
+    private static final long MAX_STORE_HEAP_MEBIBYTES = 1792;
 
     private static final int MAX_COLLECTOR_THREADS = 8;
 
@@ -44,7 +44,9 @@ final class NodeJvm {
         // Nearly all objects die within milliseconds, so a large young generation has rare and short pauses, and the
         // barriers of a concurrent collector would cost more. See journal/jvm-options.md.
         if (userOptions.stream().noneMatch(option -> option.matches("-XX:.Use.+GC"))) {
-            command.addAll(List.of("-XX:+UseParallelGC", "-XX:NewRatio=1"));
+            // A store node keeps its mutation buffers in the old generation.
+            command.addAll(
+                    List.of("-XX:+UseParallelGC", "-XX:NewRatio=" + (role.equals(ClusterNode.STORE_ROLE) ? 2 : 1)));
             command.add("-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTOR_THREADS, Math.max(2, coreCount / 3)));
         }
         boolean reservesHeap = coresPerNode >= 2;

@@ -128,7 +128,7 @@ record BufferedView(
         private final int age;
         private final int limit;
         private final int[] run;
-        private final int endOffset;
+        private final byte[] toKey;
         private int offset;
 
         RunCursor(MutationBuffer buffer, int age, int limit, int[] run, byte[] fromKey, byte[] toKey) {
@@ -137,7 +137,7 @@ record BufferedView(
             this.limit = limit;
             this.run = run;
             offset = countKeysBelow(fromKey);
-            endOffset = countKeysBelow(toKey);
+            this.toKey = toKey;
         }
 
         static int compareByKeyAndAge(RunCursor left, RunCursor right) {
@@ -146,11 +146,12 @@ record BufferedView(
         }
 
         boolean moveToNext() {
-            while (offset < endOffset) {
+            while (offset < run.length) {
                 int first = run[offset++];
                 if (first >= limit) continue;
                 int keyOffset = buffer.getKeyOffset(first);
                 key = Arrays.copyOfRange(buffer.getBytes(), keyOffset, keyOffset + buffer.getKeyLength(first));
+                if (Arrays.compareUnsigned(key, toKey) >= 0) return false;
                 index = buffer.isLastVersion(first, limit)
                         ? first
                         : buffer.findMutation(buffer.hashKey(first), buffer.getShard(first), key, 0, key.length, limit);
@@ -160,8 +161,11 @@ record BufferedView(
         }
 
         private int countKeysBelow(byte[] bound) {
-            int low = 0;
-            int high = run.length;
+            // Keys that grow with time put most runs entirely on one side of the bound.
+            if (buffer.compareKey(run[run.length - 1], bound, 0, bound.length) < 0) return run.length;
+            if (buffer.compareKey(run[0], bound, 0, bound.length) >= 0) return 0;
+            int low = 1;
+            int high = run.length - 1;
             while (low < high) {
                 int middle = (low + high) >>> 1;
                 if (buffer.compareKey(run[middle], bound, 0, bound.length) < 0) {

@@ -49,7 +49,7 @@ final class DatabaseOptions implements AutoCloseable {
                 .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(resources.getCache()));
     }
 
-    ColumnFamilyOptions createRowOptions(RowFamily family) {
+    ColumnFamilyOptions createRowOptions() {
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(resources.getCache())
                 .setFilterPolicy(register(new BloomFilter(FILTER_BITS_PER_KEY)))
@@ -63,14 +63,16 @@ final class DatabaseOptions implements AutoCloseable {
                 .setTableFormatConfig(table)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(0.02)
-                // Rewrites the base level less often. Most lookups of retained rows end at the StoredKeyFilter.
-                .setLevel0FileNumCompactionTrigger(family == RowFamily.RETAINED ? 8 : 4);
+                // Compaction rewrites all of the base level, so it waits for about as much new data as that level
+                // holds.
+                .setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(16L * resources.getBufferBytes());
     }
 
     private ColumnFamilyOptions createCommonOptions() {
         return register(new ColumnFamilyOptions())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setWriteBufferSize(resources.getBufferBytes())
+                .setWriteBufferSize(2L * resources.getBufferBytes())
                 .setMaxWriteBufferNumber(4);
     }
 

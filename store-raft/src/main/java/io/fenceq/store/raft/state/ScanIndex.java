@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,7 @@ final class ScanIndex {
         }
 
         private int[] mergeRuns(int[] left, int[] right) {
+            if (isBefore(left[left.length - 1], right[0])) return Ints.concat(left, right);
             int[] merged = new int[left.length + right.length];
             for (int l = 0, r = 0; l + r < merged.length; ) {
                 if (r == right.length || (l < left.length && isBefore(left[l], right[r]))) {

@@ -25,6 +25,9 @@ public final class StorageResources implements AutoCloseable {
 
     private static final int MAX_BUFFER_COUNT = 8;
 
+    /** The part of a large heap that mutation buffers leave to log entries and garbage. */
+    private static final long RESERVED_HEAP_BYTES = 704 << 20;
+
     private final int maxBufferCount;
     private final long groupBudgetBytes;
     private final Cache cache;
@@ -44,9 +47,10 @@ public final class StorageResources implements AutoCloseable {
         RocksDB.loadLibrary();
         // With a small heap, buffers take at most 3/8 of it, and filters 5/16 of the equal limit on direct memory.
         groupBudgetBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory()) * 2 / groupCount;
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long bufferHeapBytes = Math.max(heapBytes / 8 * 3, heapBytes - RESERVED_HEAP_BYTES) / groupCount;
         // A buffer with its index is 3/2 of its capacity.
-        maxBufferCount =
-                (int) Math.min(MAX_BUFFER_COUNT, Runtime.getRuntime().maxMemory() / 4 / groupCount / getBufferBytes());
+        maxBufferCount = (int) Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes());
         cache = new LRUCache(
                 memoryBudgetBytes / 8 * 3,
                 /* numShardBits= */ -1,
@@ -60,7 +64,7 @@ public final class StorageResources implements AutoCloseable {
         return (int) Math.min(MAX_BUFFER_BYTES, groupBudgetBytes / 32);
     }
 
-    /** Returns the limit on a group's {@link MutationBuffer}s, which is at least 4. */
+    /** Returns the limit on a group's {@link MutationBuffer}s, which is at least 3. */
     int getMaxBufferCount() {
         return maxBufferCount;
     }

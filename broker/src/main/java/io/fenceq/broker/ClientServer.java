@@ -36,6 +36,7 @@ final class ClientServer {
     private final AccessControl accessControl;
     private final CoreAccess coreAccess;
     private final StreamApi streamApi;
+    private final GrpcMetaServices metaServices;
     private final Server server;
 
     /** Starts listening, or throws with a one-line message. */
@@ -52,7 +53,9 @@ final class ClientServer {
         ServerBuilder builder = configureConnections(openPort(socketAddress, security.transport(), budgets))
                 .decorator(accessControl::serveAuthenticated)
                 .decorator(new OriginPolicy(config, security));
-        addServices(builder, new Monitoring(coreLoop, streamApi::getStreamCount, budgets, security), budgets.input());
+        Monitoring monitoring = new Monitoring(coreLoop, streamApi::getStreamCount, budgets, security);
+        metaServices = new GrpcMetaServices(monitoring::queryReadiness, eventLoops.next());
+        addServices(builder, monitoring, budgets.input());
         server = builder.build();
         try {
             server.start().join();
@@ -75,6 +78,7 @@ final class ClientServer {
      * shutdown would also wait for the refused calls, which need not stop coming.
      */
     void stopServing() {
+        metaServices.stopServing();
         coreAccess.refuseNewCalls();
         streamApi.endStreams();
         waitUntil(() -> !coreAccess.hasUnaryCalls() && streamApi.getStreamCount() == 0);
@@ -141,10 +145,12 @@ final class ClientServer {
                         .maxRequestLength(0)
                         .build(new UploadLimiter(unaryService, inputBudget)));
         builder.route().post(StreamApi.PATH).requestTimeoutMillis(0).build(streamApi);
+        metaServices.addRoutes(builder);
 
         new SqsEndpoint(coreAccess, accessControl).addRoutes(builder, inputBudget);
 
         Dashboard.addServices(builder);
+        addPage(builder, OpenApiDocument.PATH, OpenApiDocument::serveDocument);
         addPage(builder, "/healthz", monitoring::serveLiveness);
         addPage(builder, "/readyz", monitoring::serveReadiness);
         addPage(builder, "/metrics", () -> {

@@ -11,23 +11,33 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 
 /** Serves each unary method of the gRPC service as the {@link Operation} that takes the method's argument type. */
 final class GrpcApi {
     private GrpcApi() {}
 
     static GrpcService createService(CoreAccess coreAccess) {
-        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(FenceqGrpc.SERVICE_NAME);
-        for (MethodDescriptor<?, ?> method : FenceqGrpc.getServiceDescriptor().getMethods()) {
-            if (method.getType() == MethodDescriptor.MethodType.UNARY) addUnaryMethod(definition, method, coreAccess);
-        }
+        ServiceDescriptor generated = FenceqGrpc.getServiceDescriptor();
+        List<ServerMethodDefinition<Message, Message>> unaryMethods = generated.getMethods().stream()
+                .filter(method -> method.getType() == MethodDescriptor.MethodType.UNARY)
+                .map(method -> defineUnaryMethod(method, coreAccess))
+                .toList();
+        // Reflection serves the schema, which also has the method of StreamApi.
+        var descriptor =
+                ServiceDescriptor.newBuilder(generated.getName()).setSchemaDescriptor(generated.getSchemaDescriptor());
+        unaryMethods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(descriptor.build());
+        unaryMethods.forEach(definition::addMethod);
         return GrpcService.builder()
                 .addService(definition.build())
                 .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
@@ -37,13 +47,13 @@ final class GrpcApi {
     }
 
     @SuppressWarnings("unchecked") // A result has the type that its method returns, as fenceq.proto requires.
-    private static void addUnaryMethod(
-            ServerServiceDefinition.Builder definition, MethodDescriptor<?, ?> method, CoreAccess coreAccess) {
+    private static ServerMethodDefinition<Message, Message> defineUnaryMethod(
+            MethodDescriptor<?, ?> method, CoreAccess coreAccess) {
         var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
         Operation operation =
                 Operation.findByArgumentType(schema.getMethodDescriptor().getInputType());
         var typedMethod = (MethodDescriptor<Message, Message>) method;
-        definition.addMethod(
+        return ServerMethodDefinition.create(
                 typedMethod.toBuilder()
                         .setRequestMarshaller(new ArgumentMarshaller(operation))
                         .build(),

@@ -34,13 +34,13 @@ final class HttpProblems implements ServerErrorHandler {
         if (problem.getRetryable()) headers.setInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
         if (problem.getCode() == ErrorCode.UNAUTHENTICATED) headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         String document = JsonNodeFactory.instance
-                .objectNode()
-                .put("type", "about:blank")
-                .put("title", headers.status().reasonPhrase())
-                .put("status", headers.status().code())
-                .put("code", problem.getCode().name())
-                .put("retryable", problem.getRetryable())
-                .put("detail", problem.getDetail())
+                .pojoNode(new ProblemDocument(
+                        "about:blank",
+                        headers.status().reasonPhrase(),
+                        headers.status().code(),
+                        problem.getCode().name(),
+                        problem.getRetryable(),
+                        problem.getDetail()))
                 .toString();
         return AggregatedHttpResponse.of(headers.contentType(PROBLEM_JSON).build(), HttpData.ofUtf8(document + "\n"));
     }

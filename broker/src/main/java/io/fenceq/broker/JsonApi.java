@@ -19,7 +19,7 @@ import java.util.List;
 
 /** Serves the routes of {@link HttpRoute} and the broker's status. A body is JSON, whatever its content type. */
 final class JsonApi implements HttpService {
-    private static final String STATUS_PATH = "/v1/status";
+    static final String STATUS_PATH = "/v1/status";
 
     private final CoreAccess coreAccess;
     private final Monitoring monitoring;

@@ -51,6 +51,10 @@ final class Monitoring {
         return HttpResponse.of(page.thenApplyAsync(MetricsPage::renderResponse));
     }
 
+    CompletableFuture<Boolean> queryReadiness() {
+        return coreLoop.supplyAsync(this::isReady);
+    }
+
     private boolean isReady() {
         BrokerCore core = coreLoop.getCore();
         return core != null && core.isReady();

@@ -23,6 +23,7 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
+import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,22 @@ class BrokerLifecycleTest {
             connection.complete(store.connect(coreThread.join()));
             waitUntil(() -> broker.readMetric("fenceq_ready") == 1);
             broker.createQueue("q");
+        }
+    }
+
+    @Test
+    void failsAWholeSqsBatchWhenAnEntryIsRetryable() throws Exception {
+        try (TestBroker broker =
+                new TestBroker("broker-0", BUFFER_BUDGET_BYTES, eventLoop -> new CompletableFuture<>())) {
+            String batch = "{'QueueUrl': 'q.fifo', 'Entries': [{'Id': 'invalid', 'ReceiptHandle': 'x'},"
+                    + " {'Id': 'unavailable', 'ReceiptHandle': 'q.fifo:x'}]}";
+            var response = broker.send(HttpRequest.newBuilder(broker.getUri("/"))
+                    .header("X-Amz-Target", "AmazonSQS.DeleteMessageBatch")
+                    .POST(HttpRequest.BodyPublishers.ofString(batch.replace('\'', '"'))));
+            assertEquals(503, response.statusCode(), response.body());
+            assertEquals(
+                    Optional.of("ServiceUnavailable;Receiver"),
+                    response.headers().firstValue("x-amzn-query-error"));
         }
     }
 

@@ -55,12 +55,17 @@ they are indications only. Latencies include the wait for a batch of 10 to fill,
 |---|---|---|---|---|
 | 256 B at 30,000/s, first version, warm | 33 | 29,885 | 25, 76 | 256 |
 | The same after the two changes below | 93 | 14,711 | fell behind | 235 |
+| The same again, with the parallel collector | 85 | 10,313 | fell behind | 271 |
 | The same queues through the Java SDK | 82 | 31,223 | 32, 159 | 121 |
 | 64 KiB at 500/s, first version | 38 | 494 | 40, 73 | 4,032 |
 | The same through the Java SDK, unbatched | 38 | 494 | 5, 17 | 5,197 |
 | The same after the two changes | 90 | 508 | 65, 503 | 3,018 |
 
-Cold brokers needed 25 s to reach 30,000/s. The load varied too much to compare totals, so each change was judged by its
+So 30,000/s was sustained once, and not after the changes, when the machine had three runnable threads per core. The
+workload has 96 batches in flight, so it needs a round trip under 32 ms. The load generator itself also stopped sending for
+2 to 7 s in several runs; the cause was not found. Cold brokers needed 25 s to reach 30,000/s.
+
+The load varied too much to compare totals, so each change was judged by its
 share of a broker's profile:
 
 | Change | Before | After |

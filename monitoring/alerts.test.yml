@@ -273,3 +273,19 @@ tests:
     input_series:
       - {series: 'fenceq_credentials_reload_failing{job="fenceq",instance="b1",kind="tokens"}', values: 0+0x30}
     alert_rule_test: [{eval_time: 30m, alertname: FenceqCredentialsNotReloaded, exp_alerts: []}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_recent_task_failures{job="fenceq",instance="b1",queue="charges"}', values: 5+1x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: FenceqTaskKeepsFailing
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: critical}
+            exp_annotations:
+              summary: "A task of queue charges keeps failing, and holds its ordering key."
+              runbook: docs/runbook.md#fenceqtaskkeepsfailing
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_recent_task_failures{job="fenceq",instance="b1",queue="charges"}', values: 3+0x25 12+0x4}
+    alert_rule_test: [{eval_time: 30m, alertname: FenceqTaskKeepsFailing, exp_alerts: []}]

@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "Queue {{ $labels.queue }} has blocked tasks, which stop their ordering keys."
           runbook: docs/runbook.md#fenceqtasksblocked
+      - alert: FenceqTaskKeepsFailing
+        expr: max by (job, queue) (fenceq_queue_recent_task_failures) >= 10
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "A task of queue {{ $labels.queue }} keeps failing, and holds its ordering key."
+          runbook: docs/runbook.md#fenceqtaskkeepsfailing
       - alert: FenceqTasksDeadLettered
         expr: sum by (job, queue) (fenceq_queue_tasks{state="dead_lettered"}) > 0
         for: 15m

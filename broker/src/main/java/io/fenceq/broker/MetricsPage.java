@@ -116,6 +116,14 @@ final class MetricsPage {
             }
         }
         for (QueueBacklog queue : backlog.getTopQueuesList()) {
+            if (queue.getRecentFailureCount() > 0) {
+                addGauge(
+                        "fenceq_queue_recent_task_failures",
+                        "The highest failure count among the tasks that failed in the last 5 minutes and were to be retried.",
+                        queue.getRecentFailureCount(),
+                        "queue",
+                        queue.getQueue());
+            }
             if (queue.getPaused() || queue.getOldestReadyMillis() == 0) continue;
             addFractionalGauge(
                     "fenceq_queue_oldest_ready_task_age_seconds",

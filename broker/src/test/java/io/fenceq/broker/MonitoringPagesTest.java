@@ -22,7 +22,11 @@ class MonitoringPagesTest {
             assertEquals(100, broker.readMetric("fenceq_enqueue_latency_seconds_count"));
             assertEquals(1, broker.readMetric("fenceq_dispatch_latency_seconds_bucket{le=\"+Inf\"}"));
             assertTrue(broker.readMetric("fenceq_oldest_ready_task_age_seconds") > 0);
-            List<String> series = broker.send("GET", "/metrics", "").body().lines().filter(line -> line.startsWith("fenceq_queue_tasks{")).toList();
+            List<String> series = broker.send("GET", "/metrics", "")
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith("fenceq_queue_tasks{"))
+                    .toList();
             assertTrue(series.size() >= 20 && series.size() <= 40, series.toString());
         }
     }
@@ -30,11 +34,18 @@ class MonitoringPagesTest {
     @Test
     void servesDashboardWithContentSecurityPolicy() throws Exception {
         try (TestBroker broker = TestBroker.start()) {
-            for (var file : Map.of("/", "html", "/assets/main.js", "javascript", "/assets/style.css", "css").entrySet()) {
+            for (var file : Map.of("/", "html", "/assets/main.js", "javascript", "/assets/style.css", "css")
+                    .entrySet()) {
                 HttpResponse<String> response = broker.send("GET", file.getKey(), "");
                 assertEquals(200, response.statusCode());
-                assertTrue(response.headers().firstValue("content-type").orElseThrow().contains(file.getValue()));
-                assertTrue(response.headers().firstValue("content-security-policy").orElseThrow().startsWith("default-src 'none';"));
+                assertTrue(response.headers()
+                        .firstValue("content-type")
+                        .orElseThrow()
+                        .contains(file.getValue()));
+                assertTrue(response.headers()
+                        .firstValue("content-security-policy")
+                        .orElseThrow()
+                        .startsWith("default-src 'none';"));
             }
             assertEquals(404, broker.send("GET", "/assets/absent.js", "").statusCode());
         }

@@ -60,6 +60,21 @@ class MonitoringTest {
     }
 
     @Test
+    void reportsTaskThatKeepsFailingUntilItStops() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account-1", "declined");
+        for (int attempt = 0; attempt < 3; attempt++)
+            broker.failTask(broker.leaseTask("declined"), "retry_delay_millis: 0");
+        broker.drainTasks();
+        broker.enqueueTasks("charges", "account-2", "delayed");
+        broker.failTask(broker.leaseTask("delayed"), "retry_delay_millis: 600000");
+        assertEquals(3, getBacklog().getTopQueues(0).getRecentFailureCount());
+
+        broker.advanceMillis(301_000);
+        assertEquals(0, getBacklog().getTopQueues(0).getRecentFailureCount());
+    }
+
+    @Test
     void activityHasRatesAndDispatchLatency() {
         broker.createQueue("charges", "");
         broker.enqueueTasks("charges", "account-1", "first", "second");

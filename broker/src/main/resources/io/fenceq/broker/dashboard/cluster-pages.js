@@ -11,17 +11,20 @@ import {
   createTable,
   formatCount,
   formatDuration,
+  formatRoute,
 } from "./dom.js";
 import { createCountColumns } from "./queue-pages.js";
 
 const HISTORY_SECONDS = 600;
 const RECENT_SECONDS = 20;
 const MAX_SHOWN_QUEUES = 15;
+/** Fewer failures of one task are routine, and do not raise its queue in the list. */
+const PERSISTENT_FAILURE_COUNT = 5;
 
 let samples = [];
 let fetchedAtMillis = 0;
 
-export async function renderOverview() {
+export async function renderOverview({ minutes = "10" }) {
   const cluster = await fetchClusterWithHistory();
   const { counts, topQueues, oldestReadyMillis, partitionCount } = cluster.backlog;
   const createTile = (title, value, note, isAlarming = false) =>
@@ -34,14 +37,27 @@ export async function renderOverview() {
   const urgentQueues = topQueues.toSorted(
     (a, b) =>
       b.counts.blocked - a.counts.blocked ||
+      (b.recentFailureCount >= PERSISTENT_FAILURE_COUNT) - (a.recentFailureCount >= PERSISTENT_FAILURE_COUNT) ||
       b.counts.deadLettered - a.counts.deadLettered ||
       b.oldestReadyMillis - a.oldestReadyMillis,
   );
   const summary = `${formatCount(partitionCount)} queue partitions on ${cluster.brokers.length} brokers`;
   // The last sample can lack the brokers whose clocks are behind.
-  const completeSamples = samples.slice(0, -1);
+  const completeSamples = samples.slice(0, -1).filter(({ time }) => time >= samples.at(-1).time - minutes * 60_000);
+  const periodLinks = ["1", "10"].map((count) =>
+    createElement(
+      "a",
+      { href: formatRoute("", { minutes: count }), "aria-current": count === minutes && "page" },
+      `${count} min`,
+    ),
+  );
   return [
-    createHeading(summary, "Overview", createLink("cluster", {}, createHealthBadge(cluster))),
+    createHeading(
+      summary,
+      "Overview",
+      createElement("nav.periods", periodLinks),
+      createLink("cluster", {}, createHealthBadge(cluster)),
+    ),
     createElement(
       "div.tiles",
       createTile("Blocked", formatCount(counts.blocked), "need a retry or a cancellation", counts.blocked > 0),
@@ -89,6 +105,13 @@ export async function renderOverview() {
             render: ({ queue, paused }) => [createLink("queue", { queue }, queue), paused && createBadge("paused")],
           },
           ...createCountColumns(["blocked", "deadLettered", "ready", "leased", "waiting", "delayed"]),
+          {
+            title: "Most failures of a task",
+            isNumeric: true,
+            render: ({ queue, recentFailureCount }) =>
+              recentFailureCount > 0 &&
+              createLink("queue", { queue, state: "delayed" }, formatCount(recentFailureCount)),
+          },
           {
             title: "Oldest ready",
             isNumeric: true,

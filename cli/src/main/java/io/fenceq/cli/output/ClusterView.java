@@ -16,8 +16,12 @@ import java.util.Locale;
 /** Prints the state of a cluster for people. */
 public final class ClusterView {
     private static final int MAX_SHOWN_QUEUES = 10;
+    /** Fewer failures of one task are routine, and do not raise its queue in the list. */
+    private static final int PERSISTENT_FAILURE_COUNT = 5;
+
     private static final Comparator<QueueBacklog> URGENCY = Comparator.<QueueBacklog>comparingLong(
                     queue -> queue.getCounts().getBlocked())
+            .thenComparing(queue -> queue.getRecentFailureCount() >= PERSISTENT_FAILURE_COUNT)
             .thenComparingLong(QueueBacklog::getOldestReadyMillis)
             .reversed();
 
@@ -112,7 +116,8 @@ public final class ClusterView {
     }
 
     private static void printTopQueues(PrintWriter output, List<QueueBacklog> queues) {
-        Table table = new Table("TOP QUEUE", "STATUS", "BLOCKED", "DEAD", "READY", "WAITING", "OLDEST READY");
+        Table table = new Table(
+                "TOP QUEUE", "STATUS", "BLOCKED", "DEAD", "READY", "WAITING", "OLDEST READY", "MOST FAILURES");
         queues.stream().sorted(URGENCY).limit(MAX_SHOWN_QUEUES).forEach(queue -> {
             TaskCounts counts = queue.getCounts();
             table.addRow(
@@ -122,7 +127,8 @@ public final class ClusterView {
                     counts.getDeadLettered(),
                     counts.getReady(),
                     counts.getWaiting(),
-                    counts.getReady() == 0 ? "" : Durations.formatElapsed(queue.getOldestReadyMillis()));
+                    counts.getReady() == 0 ? "" : Durations.formatElapsed(queue.getOldestReadyMillis()),
+                    queue.getRecentFailureCount());
         });
         output.println();
         table.printTo(output);

@@ -24,6 +24,7 @@ public final class BacklogSum {
     private final ImmutableList<Ranking> rankings = ImmutableList.of(
             new Ranking(tally -> tally.blocked),
             new Ranking(tally -> tally.deadLettered),
+            new Ranking(tally -> tally.recentFailureCount),
             new Ranking(tally -> tally.waiting + tally.ready + tally.leased + tally.delayed + tally.blocked),
             new Ranking(tally -> tally.isPaused ? 0 : tally.oldestReadyMillis));
     private long partitionCount;
@@ -37,6 +38,7 @@ public final class BacklogSum {
                 Tally tally = sum.talliesByQueue.computeIfAbsent(queue.getQueue(), Tally::new);
                 tally.addCounts(queue.getCounts(), queue.getOldestReadyMillis());
                 tally.isPaused = queue.getPaused();
+                tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getRecentFailureCount());
             }
         }
         return sum.createBacklog();
@@ -49,6 +51,7 @@ public final class BacklogSum {
                 ? new Tally(partition.getQueueName())
                 : talliesByQueue.computeIfAbsent(partition.getQueueName(), Tally::new);
         tally.isPaused = partition.isPaused();
+        tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getRecentFailureCount());
         tally.addPartition(partition, oldestReadyMillis);
         total.addPartition(partition, tally.isPaused ? 0 : oldestReadyMillis);
         if (isWholeQueue) rankQueue(tally);
@@ -67,6 +70,7 @@ public final class BacklogSum {
                                 .setCounts(tally.createCounts())
                                 .setOldestReadyMillis(tally.oldestReadyMillis)
                                 .setPaused(tally.isPaused)
+                                .setRecentFailureCount(tally.recentFailureCount)
                                 .build());
             }
         }
@@ -111,6 +115,7 @@ public final class BacklogSum {
         long cancelled;
         long deadLettered;
         long oldestReadyMillis;
+        int recentFailureCount;
         boolean isPaused;
 
         Tally(String queue) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** One partition of one queue: its descriptor, counts, watermarks and ready tasks. It stays in memory. */
 public final class QueuePartition extends Row {
     private static final double MAX_BURST_SECONDS = 0.05;
+    /** Several times the default limit on the backoff, so that a task that keeps failing is reported without gaps. */
+    private static final long FAILURE_REPORT_PERIOD = 300 * SECOND;
 
     private final long[] taskCounts = new long[TaskState.DEAD_LETTERED_VALUE + 1];
     private final Timers.Timer rateTimer;
@@ -32,6 +34,8 @@ public final class QueuePartition extends Row {
     private long ackWatermark;
     private @Nullable PagedIndex readyTasks;
     private long nextDispatchNanos;
+    private int recentFailureCount;
+    private long recentFailureExpiryNanos;
 
     QueuePartition(Shard shard, QueueDescriptor descriptor, boolean isStored) {
         super(shard, ByteString.EMPTY);
@@ -107,6 +111,17 @@ public final class QueuePartition extends Row {
         if (first != null) return getReadyNanos(first) / MILLISECOND;
         if (index.needsPage()) index.loadPage(this::reportReadyTasks);
         return index.isComplete() ? 0 : -1;
+    }
+
+    /** Returns the highest failure count among the tasks that recently failed and were to be retried. */
+    public int getRecentFailureCount() {
+        return recentFailureCount > 0 && shard.context.getNanos() < recentFailureExpiryNanos ? recentFailureCount : 0;
+    }
+
+    void recordRetriedFailure(int failureCount) {
+        if (failureCount < getRecentFailureCount()) return;
+        recentFailureCount = failureCount;
+        recentFailureExpiryNanos = shard.context.getNanos() + FAILURE_REPORT_PERIOD;
     }
 
     /** Returns how long a task has been ready. That time is stored in whole milliseconds, so this takes the middle. */

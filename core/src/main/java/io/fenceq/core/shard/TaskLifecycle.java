@@ -222,6 +222,7 @@ final class TaskLifecycle {
     private void recordFailure(TaskRow task, boolean isFinal, long retryDelayMillis) {
         task.record.setFailureCount(task.record.getFailureCount() + 1);
         if (!isFinal) {
+            shard.getPartition(task).recordRetriedFailure(task.record.getFailureCount());
             makeRunnable(task, toDeadline(retryDelayMillis));
         } else if (getSettings(task).getDeadLetter()) {
             addEvent(task, TaskEvent.Type.DEAD_LETTERED, "");

@@ -1,0 +1,75 @@
+# Monitoring, search and the operator's tools
+
+All timings are indications: they come from a 32-core machine that ran other builds and tests, at a load average of 40 to 100.
+The cluster had 3 brokers and 3 replicas, 40,000 queues in 40,000 ordering groups, and 780,000 unfinished tasks. Ten million tasks
+were not tried. No path below reads the backlog, apart from one page of a listing or of a ready index.
+
+## Depth and age at 40,000 queues
+
+A label per queue would make about 280,000 series, and a pass over a broker's 13,000 partitions in one piece would stall dispatch.
+
+| Option | Verdict |
+|---|---|
+| Update totals and rankings at each transition | Not built: it adds work to every task, and ages change without a transition |
+| Sum the queue listing | 40 pages and 40,000 fenced requests; `queue list --limit 0` takes 2.8 s |
+| Visit the partitions on demand, 250 per step, and share the result for 1 s | Chosen. It costs nothing while nobody asks. |
+
+One survey costs 17 ms on the core thread (its scheduler time with and without scrapes), spread over about 55 steps. That is 0.1% at a
+15 s scrape interval, and 0.8% while a dashboard is open. A scrape took 70-130 ms and had 271 series.
+
+The age of the oldest ready task needs a time per task. The enqueue time is in the task's row, which would cost a read per partition
+and survey, and it makes a task with a day's delay look a day late. Instead the ready index stores the shard time at which the task became
+ready, in a record field that the ready state did not use. The first entry of that index is already in memory, the age survives a takeover, and
+the same value gives the dispatch latency histogram. After a restart of all nodes, the first survey read 31,000 index pages on cold JVMs and
+took 1.2 s; the second took 0.15 s.
+
+A wrong guess: that an alert on blocked tasks covers stuck accounts. By default a failing task is retried forever and never becomes
+blocked, and one key's failures vanish in any rate. Each partition therefore remembers its highest recent failure count.
+
+## One view of the cluster
+
+The browser could ask every broker, but that needs cross-origin requests and a route to each. The gateway asks them over the existing peer
+links instead, which are already authenticated. Each broker keeps 10 minutes of 2 s intervals with bucket counts, so that quantiles can be
+merged and a chart has a past when the page opens. `GET /v1/cluster` took 80-90 ms.
+
+Store nodes have no HTTP server, so brokers poll their status. The first version also polled after each ping, which only idle followers
+receive, and showed the leader 180 entries behind them. All replicas are now asked at the same moment.
+
+## Search without a queue name
+
+An engineer on call knows the account, not its queue. A global index of keys would add a cross-shard write to every enqueue. A search
+instead probes each shard for the key's digest in every queue and group: about 70,000 reads, nearly all of absent rows, which end at the
+store's key filter. They bypass the row cache, and 32 of the 1,024 shards are asked at a time. A search took 115-140 ms, and 53 ms on
+the core thread of the broker that was both gateway and owner.
+
+| Other work, once a second, during about 200 tasks/s | Dispatch p50 / p99 (ms), median of 4-5 intervals |
+|---|---|
+| None | 5.7 / 23 |
+| Cluster status and a page of queues | 4.9 / 18 |
+| Search | 4.5 / 23 |
+| None, again | 4.4 / 14 |
+
+The differences are within the noise of the two controls. That rules out a large effect only; it was not measured at full load.
+
+## Start-up of the command
+
+The commands use the Java SDK, for its retries, failover, TLS and tokens. Start-up was the worst gap. `queue show`, medians of 5:
+
+| Change, cumulative | Elapsed (s) | User CPU (s) |
+|---|---|---|
+| None; class data archive of the servers | 3.6 | 2.9 |
+| C1 compiler only | 2.5 | 1.5 |
+| No logging backend | 2.3 | 1.4 |
+| picocli inspects only the named command; the archive includes these commands; no wait for the event loop at exit | 1.0 | 0.8 |
+| Serial collector (not kept) | 1.2 | 0.9 |
+
+The three changes of the fourth row were measured only together, and the first three rows ran during the creation of the queues. About a
+third of the rest is picocli, whose classes JDK 17 does not take from the archive.
+
+## The dashboard
+
+It is plain JavaScript modules, so `mvn verify` needs no Node.js. Elements are built by one function that accepts only text nodes and
+attributes, and Trusted Types without a policy make the browser refuse any other way. A refresh updates the existing nodes, which keeps
+focus and typed text. With 40,000 queues, pages loaded in 0.2-0.75 s in a new Chromium, and the first ones after a restart of
+all nodes in 1.2-1.7 s. The request for 50 queues took 15 ms. A linear latency axis
+was useless, because one slow interval at start-up flattened the rest.

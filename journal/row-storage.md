@@ -25,8 +25,9 @@ row outlives a few seconds, and the Raft log already makes all of them durable.
 
 | Part | What it does |
 |---|---|
-| `MutationBuffer` | Two reused 64 MiB arrays of mutations in log order, with a hash index from a key to its versions. A read sees the versions below the position that was published with the shard's lease, so it never blocks the apply thread. |
-| `NetEffectWriter` | Writes the last version of each key, sorted, in one batch with the leases and the applied index. |
+| `MutationBuffer` | Up to eight (at first two) reused 64 MiB arrays of mutations in log order, with a hash index from a key to its versions. A read sees the versions below the position that was published with the shard's lease, so it never blocks the apply thread. |
+| `WriteBehindQueue` | Delays the write of a buffer by 3 s, or until the buffer is needed again. See [A standing backlog](#a-standing-backlog). |
+| `NetEffectWriter` | Writes the mutations that no later one replaces, sorted, and then the leases and the applied index. |
 | `StoredKeyFilter` | One Bloom filter of all stored keys per column family. It ends most missing Gets, and shows which deletes need no tombstone. |
 | `ScanIndex` | Sorts the buffered keys of one shard and first key byte, when a scan asks for them. |
 | `ExpirySweeper`, `TombstoneCompactor` | Delete expired rows, and compact ranges and column families that are mostly tombstones. |
@@ -104,7 +105,7 @@ measured. After a start, and when it grows, the filter is built by a scan that c
 ## A backlog
 
 25 million tasks of 16 B in 4 queues, which is 100 million rows, 6.3 GB, and at most 3.6 GB resident. The cache was then
-5/8 of the budget. It is now 1/2, to leave more room below 4 GiB.
+5/8 of the budget. It is now 3/8, to leave more room below 4 GiB.
 
 | | |
 |---|---|
@@ -116,6 +117,55 @@ measured. After a start, and when it grows, the filter is built by a scan that c
 
 Gets that hit are the largest remaining cost: a drain of 90,000 tasks/s needs at least four cores for them. A scan from
 the start of a range passes every delete that is buffered or not yet compacted, so it suits a takeover but not polling.
+
+## A standing backlog
+
+On a quiet machine with 12 cores, the `peer` workload collapsed to 54,000 tasks/s at 80,000/s offered, and to 16,000/s at
+120,000/s. The writer cost three times what `StateMachineBenchmark` had predicted. To find the cause, the commands and reads
+of a leader were recorded and replayed into one state machine. The figures of this section are CPU time on JDK 25 with a
+load average of 25 to 80, one run each. Differences under 15% mean little.
+
+In a recording of 2.4 million tasks that all waited for a predecessor, a task was 14 mutations and 1,100 bytes of log. One
+buffer then holds 55,000 tasks, or 0.4 s at 150,000/s. The benchmark kept 4,500 tasks in flight, so almost all rows died in
+their buffer. A task that waits longer reaches RocksDB as 5.5 puts and 3.2 tombstones instead of one put, and is read back at
+16 µs per row. That lengthens the wait, so the cluster never recovers from its first backlog.
+
+### Omitting what later buffers replace
+
+A larger buffer helps little: an exact copy of the state must include every row that is alive at its boundary, and the log's
+truncation asks for one every 256 MB. So the database is no longer exact. A range of mutations is written late, without
+those that any newer buffer replaces. Mutations do not depend on rows, so the replay after a restart corrects the omissions.
+The database stores the index up to which that takes, and no read is served before it. A checksum still writes an exact
+state. Batches need not be atomic any more, so they are now 96 KiB instead of a whole buffer.
+
+| µs per task and replica | Writer | Flush | Compaction | Key filter | Rows + tombstones written |
+|---|---|---|---|---|---|
+| 250,000 tasks in flight (`-DinFlight=250000 -Dqueues=96`), before | 8.65 | 3.1 | 5.3 | 1.2 | 5.0 + 3.0 |
+| After, with the compaction options below | 3.2 | 0.75 | 0.9 | 0 | 1.0 + 0.04 |
+| Recording at 25,000/s, before | 4.0 | 0.7 | 0 | 0.1 | 1.4 + 0.4 |
+| After | 3.1 | 0.4 | 0 | 0.1 | 1.0 + 0 |
+| Recording with a backlog of up to 1.6 million tasks, before | 11.4 | 3.5 | 10.7 | 1.6 | 5.5 + 3.2 |
+| After | 9.4 | 3.3 | 11.2 | 1.7 | 4.8 + 2.9 |
+
+The first pair covers the second 2 million tasks. Each recording's reads returned the same values before and after.
+
+The window is 3 s or about 340 MB of log, whichever is less; the last pair shows that a longer backlog gains little. It costs
+576 MiB more heap, of which 256 MiB came from RocksDB's cache. A missing Get probes every buffer (1.4 µs instead of 0.8, at the
+median). The log is truncated up to 3 s later, so a restart replays more of it, and a graceful stop may wait that long for
+a running truncation.
+
+### Other changes, each by itself
+
+| Change | Result | Kept |
+|---|---|---|
+| Memtables of 128 MiB, 8 level-0 files and a base level of 1 GiB, instead of 64 MiB, 4 and 256 MiB | Compaction per task: 11.2 to 3.7 µs on the backlog recording; 5.5 to 1.6 µs filling 5 million tasks and 11.7 to 7.4 µs draining them; 2.2 to 1.6 µs for 25 million status rows. Gets cost the same. Just after the drain, the files took 2.5 GB instead of 1.2. | Yes |
+| A scan skips or concatenates a sorted run after comparing its ends | Watermark scans 5.9 to 3.7 µs per task at 25,000/s (elapsed time); no gain under the backlog | Yes |
+| `multiGetAsList` for 32 keys, with `get` to confirm each null | Gets 21.6 against 21.9 µs per task on the backlog recording | No |
+| A hash index in data blocks, with a restart interval of 4 | Gets 21.0 against 21.6 µs; compaction 13.2 against 11.2 | No |
+
+A Get that reaches a table file is still the limit of a drain. Its time goes to cache misses in the partitioned filter, the
+index and the block cache of each sorted run, and less than a tenth to reading the file. Ingesting table files was not tried.
+It no longer needs to be atomic across column families, and memtable insertion is now 45% of the writer's time.
 
 ## Expiry
 

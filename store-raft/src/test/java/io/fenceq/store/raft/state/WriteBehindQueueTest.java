@@ -46,6 +46,7 @@ final class WriteBehindQueueTest {
             replica.restart();
             GroupStateMachine machine = replica.getMachine();
             assertTrue(machine.getAppliedIndex() >= flushedIndex);
+            assertTrue(machine.getAppliedIndex() < machine.getConsistentIndex());
             while (machine.getAppliedIndex() < machine.getConsistentIndex()) {
                 assertNull(machine.read(new ReadOperation.Get(SHARD, 1, 0, List.of(createKey(1)))));
                 assertThrows(

@@ -17,8 +17,11 @@ Instead `SdkScenarios` owns the cluster and a lossy proxy, and controls either S
 - A wrong argument is a rejected promise, which does not stop the caller's next line. An exception before the sequencer would
   let a refund overtake its invalid charge, so an invalid enqueue suspends its key like any other failure.
 - A `Buffer` is mutable and a retry may come seconds later, so the payload is copied at the call.
-- A `TextDecoder` drops a leading U+FEFF, which would give two task keys one idempotency key. Frames are decoded with `Buffer`.
 - Task IDs can exceed 2^53, so they are strings in messages and a `bigint` in a task.
+
+Four changes were planted to test the scenarios. They caught a missing lease extension, unordered enqueues and a forgotten
+unknown outcome. The fourth exposed a wrong guess: a custom UTF-8 decoder was meant to keep a key's leading U+FEFF, but the
+protobuf library already does, so that decoder was removed.
 
 ## The worst gap: the HTTP/2 window
 

@@ -1,6 +1,6 @@
 import { readFileSync } from "node:fs";
 import { X509Certificate } from "node:crypto";
-import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Client, credentials, Metadata, type ChannelCredentials, type StatusObject } from "@grpc/grpc-js";
 import type { ClientOptions } from "./options.js";
 import { ClientFrame, Problem, ServerFrame } from "./protocol.js";
@@ -80,8 +80,7 @@ function encodeFrame(frame: ClientFrame): Buffer {
 }
 
 function decodeFrame(bytes: Buffer): ServerFrame {
-  // The default decoder drops a leading byte order mark, which would make distinct keys equal.
-  return ServerFrame.decode(new BinaryReader(bytes, (text) => (text as Buffer).toString()));
+  return ServerFrame.decode(bytes);
 }
 
 function openLink(channel: Client, metadata: Metadata, listener: LinkListener): Link {

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behavior that every SDK must have, against real processes that demand TLS and a token. */
 @Timeout(180)
@@ -71,7 +73,7 @@ abstract class SdkScenarios {
 
     @BeforeEach
     void createQueue(TestInfo test) {
-        queue = test.getTestMethod().orElseThrow().getName();
+        queue = test.getDisplayName().replaceAll("\\W", "");
         observer.createQueue(CreateQueueRequest.newBuilder()
                 .setQueue(queue)
                 .setOrderingGroup(queue)
@@ -268,8 +270,9 @@ abstract class SdkScenarios {
         assertNull(sdk.startedTasks.poll());
     }
 
-    @Test
-    void completesRunningTaskAfterOwnerIsKilled() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"SIGKILL", "SIGTERM"})
+    void completesRunningTaskAfterOwnerExits(String signal) throws Exception {
         String ownerName = observer.getQueue(queue).getPartitions(0).getOwner();
         List<String> addresses = new ArrayList<>();
         for (ClusterNode broker : cluster.getBrokers()) {
@@ -280,7 +283,8 @@ abstract class SdkScenarios {
         startWorker(sdk, 4, LONG_MILLIS, LONG_MILLIS);
         takeTask(sdk, "charge", 1);
 
-        cluster.killNode(ownerName);
+        if (signal.equals("SIGKILL")) cluster.killNode(ownerName);
+        else cluster.stopNode(ownerName);
         try {
             var refund = enqueueTask(sdk, "refund");
             finishTask(sdk, "charge", "return");

@@ -183,9 +183,17 @@ test("pages and filters the queues, pauses one and retries all its tasks", async
 
 test("refuses a wrong token, and limits a scoped one", async () => {
   await createBlockedKey("eu-charges", "account-9", ["charge-9"], "declined");
-  const token = runFenceq("token", "create", "support", "--actions=read", "--queues=eu-*", cluster.tokensOption).trim();
+  // The broker cannot narrow a search to one of two prefixes, so the page must ask for it.
+  const token = runFenceq(
+    "token",
+    "create",
+    "support",
+    "--actions=read",
+    "--queues=eu-*,uk-*",
+    cluster.tokensOption,
+  ).trim();
   const headers = { Authorization: `Bearer ${token}` };
-  while (!(await api.get("/v1/queues", { headers })).ok()) await sleep(100);
+  while (!(await api.get("/v1/queues/eu-charges", { headers })).ok()) await sleep(100);
   await usePage("wrong.token", async (page) => {
     await page.getByRole("alert").getByText("UNAUTHENTICATED").waitFor();
     await page.getByLabel("Token").fill(token);

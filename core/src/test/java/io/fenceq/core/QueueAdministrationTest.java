@@ -33,11 +33,10 @@ class QueueAdministrationTest {
                 .getCreateQueue()
                 .getSettings()
                 .getPaused());
-        broker.assertFails(QUEUE_CONFLICT, "create_queue {queue: 'charges' ordering_group: 'other'}");
-        broker.assertFails(QUEUE_CONFLICT, "create_queue {queue: 'payouts' ordering_group: 'g' partition_count: 2}");
-        String detail = broker.assertFails(
-                QUEUE_CONFLICT, "create_queue {queue: 'charges' ordering_group: 'g' settings {lease_millis: 500}}");
-        assertTrue(detail.contains("leaseMillis=30000"), detail);
+        assertConflict("orderingGroup=g, not other", "queue: 'charges' ordering_group: 'other'");
+        assertConflict("partitionCount=8, not 2", "queue: 'payouts' ordering_group: 'g' partition_count: 2");
+        assertConflict(
+                "leaseMillis=30000, not 500", "queue: 'charges' ordering_group: 'g' settings {lease_millis: 500}");
     }
 
     @Test
@@ -119,5 +118,10 @@ class QueueAdministrationTest {
             token = page.getNextPageToken();
         } while (!token.isEmpty());
         return names;
+    }
+
+    private void assertConflict(String expectedDetail, String creationFields) {
+        String detail = broker.assertFails(QUEUE_CONFLICT, "create_queue {" + creationFields + "}");
+        assertTrue(detail.contains(expectedDetail), detail);
     }
 }

@@ -70,7 +70,8 @@ final class CatalogOperation extends RequestOperation {
         if (group != null
                 && creation.hasPartitionCount()
                 && creation.getPartitionCount() != group.getPartitionCount()) {
-            conflict = "orderingGroup=" + group.getName() + " has partitionCount=" + group.getPartitionCount();
+            conflict = "orderingGroup=" + group.getName() + " has partitionCount=" + group.getPartitionCount()
+                    + ", not " + creation.getPartitionCount();
         }
         if (conflict != null) {
             failAfterCommit(ErrorCode.QUEUE_CONFLICT, "queue=" + creation.getQueue() + " conflicts: " + conflict);
@@ -111,7 +112,8 @@ final class CatalogOperation extends RequestOperation {
     /** An operator's pause or rate limit does not make an application's unchanged declaration fail. */
     private static @Nullable String findDifference(QueueDescriptor existing, CreateQueueRequest creation) {
         if (!existing.getGroup().getName().equals(creation.getOrderingGroup())) {
-            return "it exists with orderingGroup=" + existing.getGroup().getName();
+            return "it exists with orderingGroup=" + existing.getGroup().getName() + ", not "
+                    + creation.getOrderingGroup();
         }
         QueueSettings current = existing.getSettings();
         QueueSettings requested = QueueDefaults.SETTINGS.toBuilder()

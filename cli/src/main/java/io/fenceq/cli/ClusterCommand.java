@@ -49,6 +49,10 @@ final class ClusterCommand {
                 description = "The first of two ports per broker and one per store node. 0 selects free ports.")
         int basePort = 7400;
 
+        @Option(names = "--restore", paramLabel = "FILE", description = "Start a new cluster from this backup.")
+        @Nullable
+        Path backupFile;
+
         @Option(names = "--detach", description = "Return once the cluster is ready, and leave it running.")
         boolean isDetached;
 
@@ -71,7 +75,9 @@ final class ClusterCommand {
                     timeouts.timeoutMillis,
                     databaseUrl);
             LocalCluster cluster = LocalCluster.start(
-                    options, node -> isSecure ? LocalSecurity.configureNode(options.dataDirectory(), node) : node);
+                    options,
+                    node -> isSecure ? LocalSecurity.configureNode(options.dataDirectory(), node) : node,
+                    backupFile);
             if (isDetached) cluster.detach();
 
             PrintStream out = System.out;

@@ -29,6 +29,7 @@ public final class FenceqCommand {
             ClusterCommand.class,
             BrokerCommand.class,
             StoreCommand.class,
+            BackupCommand.class,
             CertificatesCommand.class,
             TokenCommand.class,
             BenchCommand.class,

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.client.ClientSecurity;
+import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.TransportSecurity;
 import java.io.File;
@@ -63,6 +64,13 @@ public final class LocalCluster implements AutoCloseable {
     /** {@code configureNode} may change each node's command before its first start. */
     static LocalCluster start(ClusterOptions options, UnaryOperator<ClusterNode> configureNode)
             throws IOException, InterruptedException {
+        return start(options, configureNode, null);
+    }
+
+    /** Restores {@code backupFile}, unless it is null, before the brokers start. */
+    static LocalCluster start(
+            ClusterOptions options, UnaryOperator<ClusterNode> configureNode, @Nullable Path backupFile)
+            throws IOException, InterruptedException {
         Path dataDirectory = options.dataDirectory();
         Optional<ClusterFile> existing = ClusterFile.readFrom(dataDirectory);
         if (existing.isPresent()) checkExistingCluster(existing.get(), options);
@@ -86,9 +94,14 @@ public final class LocalCluster implements AutoCloseable {
                 dataDirectory, existing.map(ClusterFile::isInitialized).orElse(false), isSecure);
         Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
         try {
-            for (ClusterNode node : nodes) cluster.launchNode(node);
+            List<ClusterNode> delayedBrokers = new ArrayList<>();
+            for (ClusterNode node : nodes) {
+                if (backupFile != null && node.role().equals(ClusterNode.BROKER_ROLE)) delayedBrokers.add(node);
+                else cluster.launchNode(node);
+            }
             cluster.writeClusterFile();
             if (options.databaseUrl() == null) cluster.initializeStoreOnce();
+            if (backupFile != null) cluster.restoreAndLaunchBrokers(backupFile, delayedBrokers);
             cluster.waitUntilSettled(START_TIMEOUT, /* isExitFatal= */ true);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -271,6 +284,14 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("cannot start " + node.name() + ": " + reason.getMessage(), e);
         }
         nodesByName.put(node.name(), new LaunchedNode(node.withPid(process.pid()), process, logOffset));
+    }
+
+    private void restoreAndLaunchBrokers(Path backupFile, List<ClusterNode> brokers)
+            throws IOException, InterruptedException {
+        StoreLocation location = StoreLocation.parse(brokers.get(0).findOption("--store"), WriteTimeouts.NONE);
+        BackupCommand.restoreBackup(backupFile, location, transportSecurity);
+        for (ClusterNode broker : brokers) launchNode(broker);
+        writeClusterFile();
     }
 
     private void initializeStoreOnce() throws IOException, InterruptedException {

@@ -27,7 +27,12 @@ import picocli.CommandLine.Option;
         showDefaultValues = true,
         preprocessor = NodeSettings.class,
         sortOptions = false,
-        subcommands = {StoreCommand.InitCommand.class, StoreCommand.ReplicasCommand.class, StoreVerifyCommand.class})
+        subcommands = {
+            StoreCommand.InitCommand.class,
+            StoreCommand.ReplicasCommand.class,
+            StoreVerifyCommand.class,
+            StoreRecoverCommand.class
+        })
 final class StoreCommand implements Callable<Integer> {
     @Option(names = "--name", paramLabel = "NAME", description = "Required. This node's name in --nodes.")
     @Nullable

@@ -4,14 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import io.fenceq.store.Store;
+import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.postgres.DatabaseUrl;
+import io.fenceq.store.postgres.PostgresExporter;
 import io.fenceq.store.postgres.PostgresStore;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +36,18 @@ record StoreLocation(List<String> nodeAddresses, @Nullable DatabaseUrl database,
     }
 
     CompletableFuture<Store> connect(EventLoop eventLoop, TransportSecurity security, String clientName) {
+        return connect(eventLoop, security, clientName, StoreNodeOptions.DEFAULT_SHARD_COUNT);
+    }
+
+    /** {@code shardCount} applies only to a database that holds no cluster yet. */
+    CompletableFuture<Store> connect(
+            EventLoop eventLoop, TransportSecurity security, String clientName, int shardCount) {
         return database != null
-                ? PostgresStore.connect(eventLoop, database, StoreNodeOptions.DEFAULT_SHARD_COUNT, timeouts)
+                ? PostgresStore.connect(eventLoop, database, shardCount, timeouts)
                 : RaftStoreClient.connect(eventLoop, security, nodeAddresses, clientName);
+    }
+
+    StoreExporter openExporter(TransportSecurity security) throws IOException, InterruptedException {
+        return database != null ? new PostgresExporter(database) : new RaftStoreExporter(security, nodeAddresses);
     }
 }

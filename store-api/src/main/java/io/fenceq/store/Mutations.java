@@ -74,6 +74,10 @@ public final class Mutations {
             writeHeader(DELETE, key, 0);
         }
 
+        public int getByteCount() {
+            return output.position();
+        }
+
         public Mutations build() {
             Mutations mutations = new Mutations(Arrays.copyOf(output.array(), output.position()));
             output.clear();

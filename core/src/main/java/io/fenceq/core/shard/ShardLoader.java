@@ -46,6 +46,10 @@ final class ShardLoader {
         if (row.key()[0] == RowKeys.FORMAT) {
             int version = Row.parseValue(FormatRecord.parser(), row.value()).getVersion();
             checkState(
+                    version != RestoredRows.UNFINISHED_FORMAT_VERSION,
+                    "the restore of shard %s did not finish; restore the backup again, into a new store",
+                    shard.getId());
+            checkState(
                     version == RowKeys.FORMAT_VERSION,
                     "shard %s has row format version %s, but this release reads only version %s",
                     shard.getId(),

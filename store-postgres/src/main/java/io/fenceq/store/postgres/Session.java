@@ -83,9 +83,13 @@ final class Session implements AutoCloseable {
         if (warning != null) throw warning;
     }
 
-    /** Closes the socket without waiting for the server, which fails a statement in progress. */
     @Override
     public void close() {
+        closeConnection(connection);
+    }
+
+    /** Closes the socket without waiting for the server, which fails a statement in progress. */
+    static void closeConnection(Connection connection) {
         try {
             connection.abort(Runnable::run);
         } catch (SQLException e) {

@@ -2,12 +2,16 @@ package io.fenceq.store.postgres;
 
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.ExporterConformance;
+import io.fenceq.store.testing.RequiresPostgres;
 import io.fenceq.store.testing.StoreConformanceSuite;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 @RequiresPostgres
 class PostgresStoreConformanceTest extends StoreConformanceSuite {
@@ -24,6 +28,14 @@ class PostgresStoreConformanceTest extends StoreConformanceSuite {
     void stopServer() {
         storeThread.shutdownNow();
         server.close();
+    }
+
+    @Test
+    void exportsOneStateOfShardWhileItChanges() throws Exception {
+        try (var store = new BlockingStore(connect(), getStoreThread())) {
+            new ExporterConformance(store)
+                    .checkExportsOneState(() -> new PostgresExporter(DatabaseUrl.parse(server.getUrl("postgres"))));
+        }
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.InMemoryState;
 import io.fenceq.store.testing.RandomOperations;
+import io.fenceq.store.testing.RequiresPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

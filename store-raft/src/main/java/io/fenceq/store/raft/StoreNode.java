@@ -10,6 +10,7 @@ import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
 import io.fenceq.store.raft.state.GroupStateMachine;
+import io.fenceq.store.raft.state.SnapshotExports;
 import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.HandshakeException;
@@ -101,7 +102,7 @@ public final class StoreNode implements AutoCloseable {
                         states.get(group)::getAppliedIndex,
                         shard -> isShardOfGroup(shard, group, options)))
                 .toList();
-        Host host = new Host(options, consensus, directory);
+        Host host = new Host(options, consensus, states, directory);
         StoreServer server = addResource(new StoreServer(eventLoop, host, groups, options.writeTimeouts()));
         addResource(TransportServer.bind(
                 eventLoop,
@@ -134,7 +135,11 @@ public final class StoreNode implements AutoCloseable {
                 && set.getGroup(shard, options.groupCount()) == group;
     }
 
-    private record Host(StoreNodeOptions options, ConsensusHost<?> consensus, DataDirectory directory)
+    private record Host(
+            StoreNodeOptions options,
+            ConsensusHost<?> consensus,
+            List<GroupStateMachine> states,
+            DataDirectory directory)
             implements StoreHost {
         @Override
         public String getNodeName() {
@@ -172,6 +177,16 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames) {
             return consensus.changeMembers(addedNames, removedNames);
+        }
+
+        @Override
+        public List<String> recoverMajority(boolean isLossAccepted) {
+            return consensus.recoverMajority(isLossAccepted);
+        }
+
+        @Override
+        public SnapshotExports getExports(int group) {
+            return states.get(group).getExports();
         }
 
         @Override

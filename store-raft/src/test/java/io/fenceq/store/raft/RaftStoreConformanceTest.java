@@ -1,11 +1,16 @@
 package io.fenceq.store.raft;
 
 import io.fenceq.store.Store;
+import io.fenceq.store.raft.client.RaftStoreExporter;
+import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.ExporterConformance;
 import io.fenceq.store.testing.StoreConformanceSuite;
+import io.fenceq.transport.TransportSecurity;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftStoreConformanceTest extends StoreConformanceSuite {
@@ -20,6 +25,15 @@ class RaftStoreConformanceTest extends StoreConformanceSuite {
     @AfterAll
     void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void exportsOneStateOfShardWhileItChanges() throws Exception {
+        try (var store = new BlockingStore(connect(), getStoreThread())) {
+            new ExporterConformance(store)
+                    .checkExportsOneState(
+                            () -> new RaftStoreExporter(TransportSecurity.PLAINTEXT, cluster.getAddresses()));
+        }
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Blocking requests for tools and tests. Each retries until its timeout, and then throws an {@link IOException} with the
@@ -61,6 +62,19 @@ public final class StoreAdmin {
             throws IOException, InterruptedException {
         Consumer<ByteBuf> encoder = body -> Lists.writeStrings(Lists.writeStrings(body, addedNames), removedNames);
         callNode(address, new Request<>(Messages.CHANGE_REPLICAS, encoder, body -> true, timeout), timeout);
+    }
+
+    /** Describes each group of the node that has lost its majority, and lets those continue if {@code isLossAccepted}. */
+    public List<String> recoverMajority(String address, boolean isLossAccepted, Duration timeout)
+            throws IOException, InterruptedException {
+        return callNode(
+                address,
+                new Request<>(
+                        Messages.RECOVER_MAJORITY,
+                        body -> body.writeBoolean(isLossAccepted),
+                        Lists::readStrings,
+                        timeout),
+                timeout);
     }
 
     /** Returns the name of the first node among {@code addresses} to report that it leads {@code group}. */
@@ -102,7 +116,7 @@ public final class StoreAdmin {
 
     /** Fails only when every call has failed. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
-    private static <T> CompletableFuture<T> getFirstResult(
+    static <T> CompletableFuture<T> getFirstResult(
             List<String> addresses, Function<String, CompletableFuture<T>> call) {
         CompletableFuture<T> firstResult = new CompletableFuture<>();
         AtomicInteger failureCount = new AtomicInteger();
@@ -126,23 +140,28 @@ public final class StoreAdmin {
 
     private static <T> T retryUntilTimeout(Duration timeout, Function<EventLoop, CompletableFuture<T>> attempt)
             throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        String lastFailure = "the store did not answer";
         EventLoop loop = EventLoops.createEventLoop("fenceq-store-admin");
         try {
-            do {
-                try {
-                    return attempt.apply(loop).get(deadlineNanos - System.nanoTime(), NANOSECONDS);
-                } catch (ExecutionException e) {
-                    lastFailure = Throwables.getRootCause(e).getMessage();
-                    Thread.sleep(RETRY_DELAY_MILLIS);
-                } catch (TimeoutException e) {
-                    break;
-                }
-            } while (System.nanoTime() - deadlineNanos < 0);
-            throw new IOException(lastFailure + " (timeout " + timeout.toMillis() + " ms)");
+            return retryCall(timeout, () -> attempt.apply(loop));
         } finally {
             EventLoops.stopEventLoop(loop);
         }
+    }
+
+    static <T> T retryCall(Duration timeout, Supplier<CompletableFuture<T>> attempt)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        String lastFailure = "the store did not answer";
+        do {
+            try {
+                return attempt.get().get(deadlineNanos - System.nanoTime(), NANOSECONDS);
+            } catch (ExecutionException e) {
+                lastFailure = Throwables.getRootCause(e).getMessage();
+                Thread.sleep(RETRY_DELAY_MILLIS);
+            } catch (TimeoutException e) {
+                break;
+            }
+        } while (System.nanoTime() - deadlineNanos < 0);
+        throw new IOException(lastFailure + " (timeout " + timeout.toMillis() + " ms)");
     }
 }

@@ -7,6 +7,7 @@ import io.fenceq.transport.TransportServer.Assignment;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -94,6 +95,17 @@ public final class ConsensusHost<R> implements AutoCloseable {
     /** Creates a new cluster as soon as every peer is running and empty. Has no effect if any belongs to a cluster. */
     public void initializeCluster() {
         identity.requestInitialization();
+    }
+
+    /**
+     * Describes each group in which this replica waits because a majority has lost its data. If {@code isLossAccepted},
+     * those groups continue from the longest remaining log. The acceptance does not extend to a later loss.
+     */
+    public List<String> recoverMajority(boolean isLossAccepted) {
+        return groups.stream()
+                .map(group -> group.recoverMajority(isLossAccepted))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Returns 0 until this node belongs to a cluster. */

@@ -65,8 +65,18 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
         return vote.getIsIntact();
     }
 
+    boolean isCopy() {
+        return vote.getIsCopy();
+    }
+
     void setIntact(boolean isIntact) throws IOException {
-        updateVote(builder -> builder.setIsIntact(isIntact));
+        updateVote(builder -> builder.setIsIntact(isIntact).clearIsCopy());
+    }
+
+    /** Makes the replica suspect. A copy of a replica that was not intact holds no more than its original. */
+    void markAsCopy() throws IOException {
+        updateVote(builder ->
+                builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy()).setIsIntact(false));
     }
 
     /** Raises the term to {@code term}, and rules out a vote in it, which the replica may have cast and forgotten. */
@@ -107,6 +117,7 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
     GroupStatus.Builder createStatus() {
         GroupStatus.Builder status = GroupStatus.newBuilder()
                 .setCondition(isIntact() ? Condition.INTACT : Condition.SUSPECT)
+                .setIsCopy(vote.getIsCopy())
                 .setDurableProgress(getDurableProgress())
                 .setLastEntry(getLastEntry());
         ConfigurationEntry configuration = log.findLastConfiguration();

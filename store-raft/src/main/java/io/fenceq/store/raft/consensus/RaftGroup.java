@@ -184,6 +184,11 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 index -> checksums.collectChecksums(index, context.getNodeName(), members, network));
     }
 
+    @Nullable
+    String recoverMajority(boolean isLossAccepted) {
+        return recovery.recoverMajority(isLossAccepted);
+    }
+
     /** Returns the members in this replica's log, sorted by name, or none before the replica has started. */
     List<String> getMembers() {
         Running current = running;

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>Raft assumes that a replica keeps what it has acknowledged. A replica is suspect if its directory is empty, copied
  * or damaged, or if a peer saw it further ahead than its disk is now. A suspect replica stays silent until it has a
  * {@link Survey}. It then accepts entries, but does not campaign or serve, and votes for no log that ends before the
- * survey's floor, until its own log reaches that floor. See journal/raft-recovery.md.
+ * survey's floor, until its own log reaches that floor. If a majority has lost its data, it waits for an operator
+ * instead. See journal/raft-recovery.md.
  *
  * <p>Methods run on the event loop unless they say otherwise.
  */
@@ -52,6 +53,10 @@ final class Recovery implements Closeable {
 
     private volatile Position voteFloor = Positions.ZERO;
     private Position lastSentEntry = Positions.ZERO;
+    /** What remains, while this replica waits for an operator to accept the loss of a majority. */
+    private volatile @Nullable String majorityLoss;
+
+    private volatile boolean isLossAccepted;
     private boolean isSecondRound;
     private boolean isAdmitted;
     private boolean isClosed;
@@ -70,7 +75,7 @@ final class Recovery implements Closeable {
                 LOG.warn(
                         "Group {}: the data directory is a copy or lacks its marker, so it may be out of date",
                         context.group());
-                opened.setIntact(false);
+                opened.markAsCopy();
             }
             unchallengedProgress = opened.isIntact() ? opened.getDurableProgress() : null;
         } catch (CorruptDataException e) {
@@ -88,6 +93,17 @@ final class Recovery implements Closeable {
     Position getDurableProgress() {
         GroupStorage current = storage;
         return current == null ? Positions.ZERO : current.getDurableProgress();
+    }
+
+    /** Returns what remains if a majority is lost, and otherwise does nothing. May be called on any thread. */
+    @Nullable
+    String recoverMajority(boolean acceptsLoss) {
+        String finding = majorityLoss;
+        if (finding != null && acceptsLoss) {
+            LOG.warn("An operator has accepted the loss: {}", finding);
+            isLossAccepted = true;
+        }
+        return finding;
     }
 
     boolean canVoteFor(RequestVoteRequest request) {
@@ -129,7 +145,14 @@ final class Recovery implements Closeable {
         tickCount++;
         pollPeers(network);
         advance(network);
-        if (!isAdmitted && tickCount % WAIT_LOG_INTERVAL_TICKS == WITNESS_TIMEOUT_TICKS + 1) {
+        if (isAdmitted || tickCount % WAIT_LOG_INTERVAL_TICKS != WITNESS_TIMEOUT_TICKS + 1) {
+            return;
+        }
+        if (majorityLoss != null) {
+            LOG.error(
+                    "Confirmed writes may be lost: {}. Bring a lost disk back, or run `fenceq store recover`",
+                    majorityLoss);
+        } else {
             LOG.warn(
                     context.identity().hasCluster()
                             ? "Group {}: this replica may lack confirmed writes, and waits for the other replicas;"
@@ -189,6 +212,9 @@ final class Recovery implements Closeable {
     private void checkWitnesses() throws IOException {
         for (Map.Entry<String, StatusResponse> peer : statusByPeer.entrySet()) {
             Position witnessed = peer.getValue().getGroup().getWitnessedProgress();
+            if (isCopyRolledBack(witnessed)) {
+                requireNonNull(storage).setIntact(false);
+            }
             if (unchallengedProgress != null && Positions.isBefore(unchallengedProgress, witnessed)) {
                 String finding = "the disk was rolled back to " + Positions.format(unchallengedProgress) + ", but "
                         + peer.getKey() + " saw it at " + Positions.format(witnessed);
@@ -202,11 +228,28 @@ final class Recovery implements Closeable {
         }
     }
 
+    private boolean isCopyRolledBack(Position witnessed) {
+        return !isAdmitted
+                && storage != null
+                && storage.isCopy()
+                && Positions.isBefore(getDurableProgress(), witnessed);
+    }
+
     private void recoverFromPeers(PeerNetwork network) throws IOException {
         Map<String, GroupStatus> statusByNode = new HashMap<>();
         statusByPeer.forEach((name, status) -> statusByNode.put(name, status.getGroup()));
         statusByNode.put(context.getNodeName(), createOwnStatus().build());
         Survey survey = Survey.evaluateStatuses(statusByNode);
+        if (survey != null && survey.isMajorityLost() && !isLossAccepted) {
+            if (!isAdmitted) {
+                majorityLoss = "a majority of group " + context.group()
+                        + " has lost its data, and the longest remaining log ends at "
+                        + Positions.format(survey.voteFloor());
+            }
+            survey = null;
+        } else {
+            majorityLoss = null;
+        }
         if (survey != null && !isSecondRound) {
             // The answers are not simultaneous: an entry could move from a replica that answered late, and then
             // crashed, to one that had answered early. The second round sees it there.
@@ -229,6 +272,7 @@ final class Recovery implements Closeable {
         GroupStorage current = storage;
         if (isAdmitted && current != null && !Positions.isBefore(current.getLastEntry(), voteFloor)) {
             current.setIntact(true);
+            isLossAccepted = false;
             LOG.info("Group {}: caught up with the other replicas at {}", context.group(), Positions.format(voteFloor));
         }
     }

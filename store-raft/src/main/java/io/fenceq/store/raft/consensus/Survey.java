@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxTerm no term in which the replica voted or acknowledged an entry is higher
  * @param voteFloor a log that ends at or after this entry holds every entry that the replica helped to commit
+ * @param isMajorityLost whether so many replicas have lost their data that no log may hold all confirmed writes
  */
-record Survey(long maxTerm, Position voteFloor) {
+record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost) {
     /**
      * Returns null unless the answers cover every quorum that the replica can have been part of: they come from enough
      * intact replicas to intersect each majority, or from all replicas with every log readable.
@@ -35,7 +36,11 @@ record Survey(long maxTerm, Position voteFloor) {
                         .getTerm())
                 .max()
                 .orElseThrow();
-        return new Survey(maxTerm, newest.getLastEntry());
+        // Without any entry, the cluster is new.
+        boolean isMajorityLost = newest.getLastEntry().getIndex() > 0
+                && (hasLostQuorum(newest.getMembersList(), statusByNode)
+                        || hasLostQuorum(newest.getOldMembersList(), statusByNode));
+        return new Survey(maxTerm, newest.getLastEntry(), isMajorityLost);
     }
 
     static GroupStatus findNewestStatus(Collection<GroupStatus> statuses) {
@@ -55,5 +60,14 @@ record Survey(long maxTerm, Position voteFloor) {
         int quorum = members.size() / 2 + 1;
         return intactCount > members.size() - quorum
                 || intactCount + Collections.frequency(conditions, Condition.SUSPECT) == members.size();
+    }
+
+    /** A copy counts as holding its data unless a peer saw it further ahead, so that volumes can be moved. */
+    private static boolean hasLostQuorum(List<String> members, Map<String, GroupStatus> statusByNode) {
+        long lostCount = members.stream()
+                .map(name -> statusByNode.getOrDefault(name, GroupStatus.getDefaultInstance()))
+                .filter(status -> status.getCondition() != Condition.INTACT && !status.getIsCopy())
+                .count();
+        return lostCount > members.size() / 2;
     }
 }

@@ -35,6 +35,15 @@ public final class Messages {
     /** Request to a leader: a group index (4 bytes). The reply is a log index and each replica's checksum there. */
     public static final byte COMPARE_CHECKSUMS = 9;
 
+    /** Request to a leader: a group index (4 bytes). The reply is the ID (8 bytes) of a new snapshot of the group. */
+    public static final byte OPEN_EXPORT = 10;
+
+    /** Request: a group index (4 bytes), an export ID (8), a shard (4) and the first key. The reply is an ExportChunk. */
+    public static final byte READ_EXPORT = 11;
+
+    /** Request: whether to accept data loss (1 byte). The reply describes each group that waits for that (strings). */
+    public static final byte RECOVER_MAJORITY = 12;
+
     /** Reply with the result. */
     public static final byte RESULT = 64;
 

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.server;
 import com.google.common.base.Throwables;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
@@ -59,6 +60,19 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                         requestId,
                         GroupReplica.readGroup(body, groups).log().compareChecksums(),
                         AdminHandler::encodeChecksums);
+            case Messages.OPEN_EXPORT ->
+                replyWhenDone(
+                        connection,
+                        requestId,
+                        new ExportHandler(host, groups).openExport(body),
+                        (exportId, output) -> output.writeLong(exportId));
+            case Messages.READ_EXPORT ->
+                replyWhenDone(
+                        connection, requestId, new ExportHandler(host, groups).readChunk(body), ExportChunk::encode);
+            case Messages.RECOVER_MAJORITY -> {
+                List<String> findings = host.recoverMajority(body.readBoolean());
+                connection.send(Lists.writeStrings(startResult(requestId), findings));
+            }
             default -> throw new IllegalArgumentException("unknown request type " + type);
         }
     }

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.server;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.raft.state.SnapshotExports;
 import io.fenceq.transport.Handshake;
 import java.util.List;
 import java.util.Set;
@@ -37,4 +38,10 @@ public interface StoreHost {
     boolean isSpaceLow();
 
     DiskSpace getDiskSpace();
+
+    /** See {@link io.fenceq.store.raft.consensus.ConsensusHost#recoverMajority}. */
+    List<String> recoverMajority(boolean isLossAccepted);
+
+    /** Throws {@link IllegalStateException} while the group's state is being replaced. */
+    SnapshotExports getExports(int group);
 }

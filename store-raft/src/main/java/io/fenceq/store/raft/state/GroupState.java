@@ -43,6 +43,7 @@ final class GroupState implements AutoCloseable {
     private final Executor checksumThread = tasks.createThread("checksum");
     private final WriteBehindQueue queue;
     private final long consistentIndex;
+    private final SnapshotExports exports;
     private final ExpirySweeper sweeper;
     private final TombstoneCompactor compactor;
 
@@ -84,6 +85,7 @@ final class GroupState implements AutoCloseable {
         queue = new WriteBehindQueue(
                 database, resources, consistentIndex, tasks, writerThread, reads, sweeper::onMetadataWritten);
         compactor = new TombstoneCompactor(database, resources.getBufferBytes() / 4);
+        exports = new SnapshotExports(database, tasks);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
         for (RowFamily family : RowFamily.values()) {
@@ -127,6 +129,7 @@ final class GroupState implements AutoCloseable {
         }
         appliedIndex = index;
         queue.finishEntry(index);
+        exports.startRequestedExport(this::takeSnapshot);
         if (queue.isActiveBufferFull()) {
             var unused = queueRange(); // A failure is recorded in tasks.
             queue.switchBuffers();
@@ -144,15 +147,25 @@ final class GroupState implements AutoCloseable {
         return flushAfter(queueRange());
     }
 
-    CompletableFuture<Long> computeChecksum() {
+    SnapshotExports getExports() {
+return exports;
+}
+
+    /** Returns a snapshot of exactly the applied entries. */
+    private CompletableFuture<Snapshot> takeSnapshot() {
         // A replay never passes a checksum entry that early: no write before it omits a mutation for a later entry.
+        // An export is opened on a leader, which has finished its replay.
         checkState(
                 appliedIndex >= consistentIndex,
-                "checksum of incomplete rows: appliedIndex=%s, consistentIndex=%s",
+                "snapshot of incomplete rows: appliedIndex=%s, consistentIndex=%s",
                 appliedIndex,
                 consistentIndex);
         var unused = writeAllMutations(); // If it fails, the next task of the writer thread fails too.
-        CompletableFuture<Long> checksum = tasks.callTask(writerThread, database::takeSnapshot)
+return tasks.callTask(writerThread, database::takeSnapshot);
+}
+
+    CompletableFuture<Long> computeChecksum() {
+        CompletableFuture<Long> checksum = takeSnapshot()
                 .thenCompose(snapshot -> tasks.callTask(checksumThread, () -> computeChecksum(snapshot)));
         lastChecksum = checksum;
         return checksum;

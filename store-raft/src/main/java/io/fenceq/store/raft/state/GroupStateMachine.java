@@ -73,6 +73,11 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         }
     }
 
+    /** Any thread may call it. Throws {@link IllegalStateException} during a restore. */
+    public SnapshotExports getExports() {
+        return getState().getExports();
+    }
+
     @Override
     public long getAppliedIndex() {
         return appliedIndex;

@@ -58,8 +58,13 @@ final class RowFormat {
 
     /** Reads only the first {@link #MAX_VALUE_HEADER_BYTES} bytes of {@code storedValue}. */
     static boolean isExpired(byte[] storedValue, long shardTimeMillis) {
-        return storedValue[0] != 0
-                && LeaseRules.isExpired(ByteBuffer.wrap(storedValue).getLong(1), shardTimeMillis);
+        return LeaseRules.isExpired(decodeExpiry(storedValue), shardTimeMillis);
+    }
+
+    static long decodeExpiry(byte[] storedValue) {
+        return storedValue[0] == 0
+                ? Mutations.NEVER_EXPIRES
+                : ByteBuffer.wrap(storedValue).getLong(1);
     }
 
     /** Returns null if the row is absent or expired. */

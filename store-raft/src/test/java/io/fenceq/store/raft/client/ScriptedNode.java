@@ -15,6 +15,7 @@ import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
+import io.fenceq.store.raft.state.SnapshotExports;
 import io.fenceq.store.testing.InMemoryState;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
@@ -179,6 +180,16 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
 
     @Override
     public CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public List<String> recoverMajority(boolean isLossAccepted) {
+        return List.of();
+    }
+
+    @Override
+    public SnapshotExports getExports(int group) {
         throw new UnsupportedOperationException();
     }
 

@@ -183,6 +183,55 @@ final class RecoveryTest {
     }
 
     @Test
+    void waitsForAnOperatorAfterEachLossOfAMajority() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            for (int lossCount = 0; lossCount < 2; lossCount++) {
+                cluster.commitCommands(10, 100);
+                cluster.assertNothingLost();
+                assertEquals(List.of(), cluster.getReplica("b").host.recoverMajority(true));
+                for (String name : TestCluster.NAMES) cluster.crashReplica(name);
+                Disk.deleteDirectory(cluster.getDataDirectory("b"));
+                Disk.deleteDirectory(cluster.getDataDirectory("c"));
+                for (String name : TestCluster.NAMES) cluster.startReplica(name);
+
+                for (String name : List.of("b", "c")) {
+                    TestCluster.waitUntil(
+                            name + " reports the loss",
+                            () -> !cluster.getReplica(name)
+                                    .host
+                                    .recoverMajority(false)
+                                    .isEmpty());
+                }
+                assertNever("a replica leads", () -> cluster.findLeader().isPresent());
+                for (String name : TestCluster.NAMES)
+                    cluster.getReplica(name).host.recoverMajority(true);
+                cluster.assertNothingLost();
+            }
+        }
+    }
+
+    @Test
+    void losesNothingIfALostDiskReturnsBeforeAnOperatorAcceptsTheLoss() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            cluster.crashReplica("a");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("b");
+            cluster.crashReplica("c");
+            TestFiles.copyDirectory(cluster.getDataDirectory("b"), directory.resolve("volume"));
+            Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            Disk.deleteDirectory(cluster.getDataDirectory("c"));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            assertNever("the stale replica leads", () -> cluster.findLeader().isPresent());
+
+            cluster.crashReplica("b");
+            TestFiles.copyDirectory(directory.resolve("volume"), cluster.getDataDirectory("b"));
+            cluster.startReplica("b");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
     void anyTwoIntactReplicasMakeProgressAfterAllCrashedUnderLoad() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             for (String absent : TestCluster.NAMES) {

@@ -1,4 +1,4 @@
-package io.fenceq.store.postgres;
+package io.fenceq.store.testing;
 
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -7,15 +7,17 @@ import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Skips a test class unless PostgreSQL is installed, and prints why, which Maven does not. */
+/** Skips a test or test class unless PostgreSQL is installed, and prints why, which Maven does not. */
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(RequiresPostgres.Condition.class)
-@interface RequiresPostgres {
+public @interface RequiresPostgres {
     final class Condition implements ExecutionCondition {
+        private static final String BIN_VARIABLE = "FENCEQ_POSTGRES_BIN";
+
         @Override
         public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
-            if (System.getenv(LocalPostgres.BIN_VARIABLE) != null) return ConditionEvaluationResult.enabled(null);
-            String reason = "set " + LocalPostgres.BIN_VARIABLE + " to the directory of PostgreSQL's initdb";
+            if (System.getenv(BIN_VARIABLE) != null) return ConditionEvaluationResult.enabled(BIN_VARIABLE + " is set");
+            String reason = "set " + BIN_VARIABLE + " to the directory of PostgreSQL's initdb";
             System.err.println("SKIPPED " + context.getDisplayName() + ": " + reason);
             return ConditionEvaluationResult.disabled(reason);
         }

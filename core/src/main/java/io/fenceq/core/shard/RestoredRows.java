@@ -1,0 +1,124 @@
+package io.fenceq.core.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.store.Mutations;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the rows of a backup for a new cluster, so that it starts paused and reuses no identifier.
+ *
+ * <p>Nobody knows how far the old cluster's counters went after the backup, nor those of an earlier restore of the same
+ * backup. Each counter therefore restarts at the time since 2020, in a unit that the counter does not outrun on average:
+ * epochs in milliseconds, queue IDs in microseconds, and the attempts of one task in seconds.
+ */
+public final class RestoredRows {
+    /** The row format version of a shard whose restore has not finished. Brokers refuse it. */
+    static final int UNFINISHED_FORMAT_VERSION = 0;
+
+    private static final long ORIGIN_MILLIS =
+            Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+
+    private final long elapsedMillis;
+
+    public RestoredRows(long wallMillis) {
+        elapsedMillis = wallMillis - ORIGIN_MILLIS;
+    }
+
+    /** Returns the first commit of each shard. */
+    public static Mutations createStartMarker() {
+        return createFormatRow(UNFINISHED_FORMAT_VERSION);
+    }
+
+    /** Returns the last commit of each shard, which follows the rows of all shards. */
+    public static Mutations createEndMarker() {
+        return createFormatRow(RowKeys.FORMAT_VERSION);
+    }
+
+    /** Returns the catalog of a backup that has no queue, which the backup's own catalog row replaces. */
+    public Mutations createEmptyCatalog() {
+        Mutations.Builder mutations = new Mutations.Builder();
+        mutations.put(
+                RowKeys.forTable(RowKeys.CATALOG),
+                raiseQueueId(CatalogRecord.getDefaultInstance()),
+                Mutations.NEVER_EXPIRES);
+        return mutations.build();
+    }
+
+    /** Returns the queue that a row describes, or null unless it is a queue's row in the catalog. */
+    public static @Nullable QueueDescriptor findQueue(byte[] key, byte[] value) {
+        return key[0] == RowKeys.QUEUE_NAME ? Row.parseValue(QueueDescriptor.parser(), value) : null;
+    }
+
+    /** Task IDs and receipts derive from the epoch. */
+    public long raiseEpoch(long backupEpoch) {
+        return raiseCounter("epoch", backupEpoch, elapsedMillis);
+    }
+
+    /** Returns the value to restore, or null to leave the row out. */
+    public byte @Nullable [] convertValue(byte[] key, byte[] value) {
+        return switch (key[0]) {
+            case RowKeys.FORMAT -> {
+                int version = Row.parseValue(FormatRecord.parser(), value).getVersion();
+                checkArgument(
+                        version == RowKeys.FORMAT_VERSION,
+                        "the backup has row format version %s, but this release reads only version %s",
+                        version,
+                        RowKeys.FORMAT_VERSION);
+                yield null;
+            }
+            case RowKeys.CATALOG -> raiseQueueId(Row.parseValue(CatalogRecord.parser(), value));
+            case RowKeys.QUEUE_NAME -> pauseQueue(value);
+            case RowKeys.PARTITION -> key[key.length - 1] == RowKeys.DESCRIPTOR_SUFFIX ? pauseQueue(value) : value;
+            case RowKeys.TASK -> raiseAttempt(value);
+            default -> value;
+        };
+    }
+
+    private byte[] raiseQueueId(CatalogRecord catalog) {
+        return catalog.toBuilder()
+                .setLastQueueId(raiseCounter("lastQueueId", catalog.getLastQueueId(), elapsedMillis * 1000))
+                .build()
+                .toByteArray();
+    }
+
+    /** The version stays, so a partition's copy is older than the catalog's exactly if it was before. */
+    private static byte[] pauseQueue(byte[] value) {
+        QueueDescriptor.Builder queue = Row.parseValue(QueueDescriptor.parser(), value).toBuilder();
+        queue.getSettingsBuilder().setPaused(true);
+        return queue.build().toByteArray();
+    }
+
+    /** The fencing token is (taskId, attempt). Without its session, no worker can claim a lease before it expires. */
+    private byte[] raiseAttempt(byte[] value) {
+        TaskRecord task = Row.parseValue(TaskRecord.parser(), value);
+        if (TaskRow.isRetired(task)) return value;
+        return task.toBuilder()
+                .setAttempt(Math.toIntExact(raiseCounter("attempt", task.getAttempt(), elapsedMillis / 1000)))
+                .clearSessionId()
+                .build()
+                .toByteArray();
+    }
+
+    private static long raiseCounter(String name, long backupValue, long clockValue) {
+        checkArgument(
+                clockValue > backupValue,
+                "the clock gives %s=%s, which is not above the backup's %s; correct this machine's clock",
+                name,
+                clockValue,
+                backupValue);
+        return clockValue;
+    }
+
+    private static Mutations createFormatRow(int version) {
+        Mutations.Builder mutations = new Mutations.Builder();
+        byte[] format = FormatRecord.newBuilder().setVersion(version).build().toByteArray();
+        mutations.put(RowKeys.forTable(RowKeys.FORMAT), format, Mutations.NEVER_EXPIRES);
+        return mutations.build();
+    }
+}

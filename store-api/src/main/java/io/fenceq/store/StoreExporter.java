@@ -1,0 +1,28 @@
+package io.fenceq.store;
+
+import java.io.IOException;
+
+/**
+ * Reads whole shards while the store serves. {@link Store} cannot: its scans leave out the unscanned keys, and two reads
+ * see different states. Methods block.
+ */
+public interface StoreExporter extends AutoCloseable {
+    /** A chunk ends with the row that reaches this size. */
+    int CHUNK_BYTES = 4 << 20;
+
+    interface ChunkConsumer {
+        /** Receives puts only. */
+        void acceptChunk(Mutations rows) throws IOException;
+    }
+
+    int getShardCount();
+
+    /**
+     * Passes on the unexpired rows of one state of {@code shard}, each once, and returns the lease of that state. It
+     * includes every commit that was confirmed before this exporter was created.
+     */
+    LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException;
+
+    @Override
+    void close();
+}

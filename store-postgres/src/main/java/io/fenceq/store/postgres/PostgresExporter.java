@@ -1,0 +1,103 @@
+package io.fenceq.store.postgres;
+
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.StoreExporter;
+import io.fenceq.store.StoreLayout;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/** Exports each shard in one read-only transaction: its row tables, overlaid with its logged commits. */
+public final class PostgresExporter implements StoreExporter {
+    /** A row can be as large as a task. */
+    private static final int FETCH_ROW_COUNT = 128;
+
+    private final DatabaseUrl url;
+    private final Connection connection;
+    private final StoreLayout layout;
+    private final Mutations.Builder chunk = new Mutations.Builder();
+
+    public PostgresExporter(DatabaseUrl url) throws IOException {
+        this.url = url;
+        try {
+            connection = url.openConnection();
+        } catch (SQLException e) {
+            throw PostgresStore.describeFailure(url, e);
+        }
+        try {
+            layout = Schema.checkDatabase(connection);
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            connection.setReadOnly(true);
+            connection.setAutoCommit(false);
+        } catch (SQLException e) {
+            Session.closeConnection(connection);
+            throw PostgresStore.describeFailure(url, e);
+        }
+    }
+
+    @Override
+    public int getShardCount() {
+        return layout.getShardCount();
+    }
+
+    @Override
+    public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException {
+        try {
+            LeaseRecord lease;
+            try (ResultSet row = openCursor("SELECT * FROM fenceq.leases WHERE shard = ?", shard)) {
+                row.next();
+                lease = CommitWriter.readLease(row);
+            }
+            NavigableMap<byte[], RowChange> changesByKey = RowChange.createIndex();
+            try (ResultSet row =
+                    openCursor("SELECT mutations FROM fenceq.commits WHERE shard = ? ORDER BY sequence", shard)) {
+                while (row.next()) RowChange.applyMutations(row.getBytes(1), firstByte -> true, changesByKey);
+            }
+            for (RowTable table : RowTable.values()) {
+                String sql = "SELECT key, value, coalesce(expires_at_millis, %s) FROM %s WHERE shard = ?";
+                try (ResultSet row = openCursor(sql.formatted(Mutations.NEVER_EXPIRES, table.qualifiedName), shard)) {
+                    while (row.next()) {
+                        byte[] key = row.getBytes(1);
+                        if (changesByKey.containsKey(key)
+                                || LeaseRules.isExpired(row.getLong(3), lease.shardTimeMillis())) continue;
+                        addRow(key, row.getBytes(2), row.getLong(3), consumer);
+                    }
+                }
+            }
+            connection.commit();
+            for (Map.Entry<byte[], RowChange> change : changesByKey.entrySet()) {
+                byte[] value = change.getValue().copyValue(lease.shardTimeMillis());
+                if (value != null)
+                    addRow(change.getKey(), value, change.getValue().expiresAtMillis(), consumer);
+            }
+            consumer.acceptChunk(chunk.build());
+            return lease;
+        } catch (SQLException e) {
+            throw PostgresStore.describeFailure(url, e);
+        }
+    }
+
+    private void addRow(byte[] key, byte[] value, long expiresAtMillis, ChunkConsumer consumer) throws IOException {
+        chunk.put(key, value, expiresAtMillis);
+        if (chunk.getByteCount() >= CHUNK_BYTES) consumer.acceptChunk(chunk.build());
+    }
+
+    private ResultSet openCursor(String sql, int shard) throws SQLException {
+        PreparedStatement statement = connection.prepareStatement(sql);
+        statement.closeOnCompletion();
+        statement.setFetchSize(FETCH_ROW_COUNT);
+        statement.setInt(1, shard);
+        return statement.executeQuery();
+    }
+
+    @Override
+    public void close() {
+        Session.closeConnection(connection);
+    }
+}

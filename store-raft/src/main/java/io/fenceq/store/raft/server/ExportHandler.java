@@ -1,0 +1,55 @@
+package io.fenceq.store.raft.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ProposalCallback;
+import io.fenceq.store.raft.consensus.ProposalFailure;
+import io.fenceq.store.raft.rpc.ExportChunk;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves the requests of a backup. An invalid request throws {@link IllegalArgumentException}. */
+record ExportHandler(StoreHost host, List<GroupReplica> groups) {
+    /** An empty write triggers the snapshot in an idle group, and proves that no newer leader has confirmed a write. */
+    CompletableFuture<Long> openExport(ByteBuf request) {
+        GroupReplica group = GroupReplica.readGroup(request, groups);
+        if (!group.log().isLeader()) return CompletableFuture.failedFuture(new IOException("not the leader"));
+        CompletableFuture<Long> exportId =
+                host.getExports(groups.indexOf(group)).openExport();
+        CompletableFuture<Boolean> applied = new CompletableFuture<>();
+        ByteBuf command = Unpooled.buffer();
+        WriteCodec.encodeRequest(List.of(), command);
+        group.log().proposeCommand(command.nioBuffer(), new ProposalCallback<>() {
+            @Override
+            public void onApplied(List<WriteResult> results) {
+                applied.complete(true);
+            }
+
+            @Override
+            public void onFailed(ProposalFailure failure) {
+                applied.completeExceptionally(new IOException(failure.name()));
+            }
+        });
+        return applied.thenCompose(unused -> exportId);
+    }
+
+    CompletableFuture<ExportChunk> readChunk(ByteBuf request) {
+        GroupReplica group = GroupReplica.readGroup(request, groups);
+        long exportId = request.readLong();
+        int shard = request.readInt();
+        checkArgument(shard >= 0 && group.isShardOfGroup().test(shard), "shard %s is not in the group", shard);
+        checkArgument(request.readableBytes() <= Mutations.MAX_KEY_BYTES, "the first key is too long");
+        byte[] fromKey = ByteBufUtil.getBytes(request);
+        return CompletableFuture.completedFuture(groups.indexOf(group))
+                .thenCompose(index -> host.getExports(index).readChunk(exportId, shard, fromKey))
+                .thenApply(chunk -> chunk.orElseThrow(() ->
+                        new IllegalStateException("the node no longer has the snapshot; start the backup again")));
+    }
+}

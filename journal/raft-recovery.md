@@ -31,6 +31,13 @@ Details that came from reasoning, not from a failed test:
 - The answers are not simultaneous, so the survey runs twice.
 - A replica with a corrupt log does not count as present. Its log is deleted only after enough intact replicas have answered.
 
+## A lost majority
+
+"Answers from all replicas" at first also covered two emptied replicas beside a stale one, which silently lost confirmed writes. A survey now
+counts the replicas that are neither intact nor a copy of an intact directory. If they are a majority and any log has an entry, the suspect
+replicas wait for `store recover`. The distinction is stored with the vote, because an emptied replica that has half caught up looks like a
+copy. Asking in the case of copies too would be safer, but a `chown -R` of all volumes would then need an operator.
+
 ## Detecting an old disk
 
 - **Marker file.** Each start creates one and records its inode and change time. A copy has other values.

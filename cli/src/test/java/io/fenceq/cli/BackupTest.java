@@ -72,6 +72,7 @@ class BackupTest {
                 LeasedTask rerun = queues.runTask("main", "ready");
                 assertEquals(completedLater.getTaskId(), rerun.getTaskId());
                 assertTrue(rerun.getAttempt() > completedLater.getAttempt());
+                assertEquals(1, rerun.getAttempt() - rerun.getSkippedAttemptCount());
                 long taskId = queues.enqueueTask("main", "later", "g");
                 assertTrue(taskId > laterTaskId);
                 completedLater = rerun;

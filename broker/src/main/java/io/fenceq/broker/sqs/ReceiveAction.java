@@ -87,7 +87,7 @@ final class ReceiveAction {
         RedrivePolicy policy = config.redrivePolicy();
         if (policy == null) return completedFuture(tasks);
         return SqsCall.collectResults(tasks.stream()
-                        .map(task -> task.getAttempt() > policy.maxReceiveCount()
+                        .map(task -> ReceivedMessages.getReceiveCount(task) > policy.maxReceiveCount()
                                 ? moveTask(task, policy.getTargetQueue())
                                 : completedFuture(Optional.of(task)))
                         .toList())

@@ -56,7 +56,7 @@ final class ReceivedMessages {
         if (systemAttributeNames.isEmpty()) return null;
         Map<String, String> attributes = new HashMap<>();
         attributes.put("ApproximateFirstReceiveTimestamp", Long.toString(System.currentTimeMillis()));
-        attributes.put("ApproximateReceiveCount", Integer.toString(task.getAttempt()));
+        attributes.put("ApproximateReceiveCount", Integer.toString(getReceiveCount(task)));
         attributes.put("MessageDeduplicationId", key.deduplicationId());
         attributes.put("MessageGroupId", task.hasOrderingKey() ? task.getOrderingKey() : key.messageId());
         attributes.put("SenderId", SqsNames.ACCOUNT_ID);
@@ -68,5 +68,9 @@ final class ReceivedMessages {
         if (source != null) attributes.put("DeadLetterQueueSourceArn", SqsNames.formatQueueArn(source));
         if (!systemAttributeNames.contains("All")) attributes.keySet().retainAll(systemAttributeNames);
         return attributes;
+    }
+
+    static int getReceiveCount(LeasedTask task) {
+        return task.getAttempt() - task.getSkippedAttemptCount();
     }
 }

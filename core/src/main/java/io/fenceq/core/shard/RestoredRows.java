@@ -98,8 +98,10 @@ public final class RestoredRows {
     private byte[] raiseAttempt(byte[] value) {
         TaskRecord task = Row.parseValue(TaskRecord.parser(), value);
         if (TaskRow.isRetired(task)) return value;
+        int attempt = Math.toIntExact(raiseCounter("attempt", task.getAttempt(), elapsedMillis / 1000));
         return task.toBuilder()
-                .setAttempt(Math.toIntExact(raiseCounter("attempt", task.getAttempt(), elapsedMillis / 1000)))
+                .setAttempt(attempt)
+                .setSkippedAttemptCount(task.getSkippedAttemptCount() + attempt - task.getAttempt())
                 .clearSessionId()
                 .build()
                 .toByteArray();

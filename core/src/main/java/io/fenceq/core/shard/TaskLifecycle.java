@@ -254,6 +254,7 @@ final class TaskLifecycle {
                 .clearBodyBytes()
                 .clearEnqueuedAt()
                 .clearRunAt()
+                .clearSkippedAttemptCount()
                 .clearLeaseSecret()
                 .clearSessionId()
                 .clearLeaseMillis();

@@ -29,6 +29,7 @@ final class TaskViews {
                 .setReceipt(task.formatReceipt());
         if (record.hasOrderingKey()) leased.setOrderingKey(record.getOrderingKey());
         if (body.getHeadersCount() > 0) leased.putAllHeaders(body.getHeadersMap());
+        if (record.getSkippedAttemptCount() > 0) leased.setSkippedAttemptCount(record.getSkippedAttemptCount());
         return leased.build();
     }
 

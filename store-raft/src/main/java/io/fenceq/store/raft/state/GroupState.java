@@ -148,8 +148,8 @@ final class GroupState implements AutoCloseable {
     }
 
     SnapshotExports getExports() {
-return exports;
-}
+        return exports;
+    }
 
     /** Returns a snapshot of exactly the applied entries. */
     private CompletableFuture<Snapshot> takeSnapshot() {
@@ -161,12 +161,12 @@ return exports;
                 appliedIndex,
                 consistentIndex);
         var unused = writeAllMutations(); // If it fails, the next task of the writer thread fails too.
-return tasks.callTask(writerThread, database::takeSnapshot);
-}
+        return tasks.callTask(writerThread, database::takeSnapshot);
+    }
 
     CompletableFuture<Long> computeChecksum() {
-        CompletableFuture<Long> checksum = takeSnapshot()
-                .thenCompose(snapshot -> tasks.callTask(checksumThread, () -> computeChecksum(snapshot)));
+        CompletableFuture<Long> checksum =
+                takeSnapshot().thenCompose(snapshot -> tasks.callTask(checksumThread, () -> computeChecksum(snapshot)));
         lastChecksum = checksum;
         return checksum;
     }

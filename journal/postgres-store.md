@@ -1,0 +1,66 @@
+# The store on PostgreSQL
+
+## Problem
+
+A task costs the core about 7 mutations in 2 commits, and 2 reads of absent keys. A plain `SKIP LOCKED` queue costs one insert, one
+update and one delete. The target was twice that queue's throughput on the same server. **It was missed**; see the measurements.
+
+## Options
+
+Only the last was built. The others were judged by counting row operations.
+
+| Option | Why not |
+|---|---|
+| One table row per store row, in set-based statements | More than twice the row operations of the queue that it should beat |
+| The lease rules in PL/pgSQL | A second copy of the logic that safety rests on |
+| Lock the leases, decide in Java, write, commit | Three round trips, and a paused broker holds the locks that its successor needs |
+| **A log table, and checkpoints of its net effect** | Chosen |
+
+## Design
+
+- **Commit.** The broker decides all operations of its queued requests with `LeaseRules`, against the leases that it last saw. One
+  autocommit statement swaps those leases and appends one log row per commit. A shard whose lease differs is decided again under a row
+  lock; with the swap alone, a takeover would race an owner that never stops committing. One writer thread keeps requests in order.
+- **Checkpoint.** Every 2 s, the broker reads its shards' log rows back, and writes their net effect. A task that began and ended in
+  between leaves one upsert, and a few deletes that find nothing. Reading the log back costs a transfer, but the same code then serves a
+  takeover, and needs neither a lease nor a synchronous commit.
+- **Read.** The broker overlays the row tables with its own commits since the checkpoint, which it keeps in memory. If the two do not
+  meet, it checkpoints first.
+- **Unreplicated commits.** After a restart, or a cancelled wait, a primary shows commits that its synchronous standby lacks. A repeated
+  write that was answered from such a lease would be confirmed and then lost in a failover. So every write updates its lease row, even
+  to the same values, and a warning at commit makes the outcome unknown. `PostgresStoreTest` scripts both cases.
+- **Membership** is a table with asynchronous commits. Each member holds an advisory lock, so others see its connection close. A client
+  removes members only after it has itself polled without a gap for 1.5 s, so that a failover moves no shard. View versions follow the
+  server's clock, because a failover may lose one.
+
+## Measurements
+
+`peer` workload; PostgreSQL 18.6 with two standbys and `ANY 1`; servers and 3 brokers (G1, JDK 17) on 12 cores of an otherwise idle
+32-core virtual machine; one 8 s run each, in the order shown, after 10 s at 8,000/s. The brokers' CPU still includes JIT compilation.
+
+| | Rate | Dispatch p50, p99 (ms) | Enqueue p99 (ms) | Server CPU per task (µs) |
+|---|---|---|---|---|
+| `SKIP LOCKED` | 30,000 | 5.8, 12.8 | 6.7 | 156 |
+| | 45,000 | 9.1, 20.5 | 8.1 | 125 |
+| | 60,000 | 10.8, 336 | 9.2 | 94 |
+| | 90,000 (6 s) | 56, 835 | 36 | 72 |
+| Checkpoint every 0.5 s, 64 MiB of cached commits | 30,000 | 15.5, 261 | 408 | 293 |
+| | 60,000 | did not finish in 28 s | | |
+| Checkpoint every 2 s, 128 MiB (chosen) | 30,000 | 11.8, 82 | 96 | 277 |
+| | 60,000 | 35, 182 | 3,654 | 152 |
+| | 90,000 | did not finish in 28 s | | |
+
+By the usual criterion, a p99 under 100 ms, fenceq passed 30,000/s and the plain queue 45,000/s. In one sample at 60,000/s, the brokers
+used 4.3 cores and the busier PostgreSQL processes 3.4.
+
+On a busy machine (load average 30 to 47 on 32 cores, the servers pinned to 6), the 0.5 s version completed 12,500 of 20,000 tasks/s.
+A run at 30,000/s collapsed: 659,000 tasks caused 2.5 million inserts into `fenceq.rows`. The plain queue had passed 30,000/s there a few
+minutes earlier, at a load average of 21.
+
+**The wrong guess** was to count only the steady state. Once latency nears the checkpoint interval, most tasks are unfinished at a
+checkpoint, each costs about 4 inserts and 4 deletes, the cache fills, the writer waits, and latency stays high. The longer interval
+moves that point but does not remove it.
+
+Not tried: leaving out a row that a later cached commit replaces, as the Raft store's write-behind window does; skipping the deletes of
+rows that never reached a table; spreading a checkpoint round over its interval; a filter for the reads of absent task keys; a profile
+of the brokers.

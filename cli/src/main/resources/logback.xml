@@ -11,5 +11,7 @@
   <logger name="io.fenceq.audit" level="INFO"/>
   <!-- It would write a stack trace for each connection that does not speak TLS, which anyone can open. -->
   <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
+  <!-- It would warn at every start about the v1alpha reflection service, which many tools need. -->
+  <logger name="com.linecorp.armeria.server.grpc.GrpcServiceBuilder" level="ERROR"/>
   <root level="WARN"><appender-ref ref="STDERR"/></root>
 </configuration>

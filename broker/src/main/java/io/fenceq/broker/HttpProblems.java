@@ -64,6 +64,8 @@ final class HttpProblems implements ServerErrorHandler {
     @Override
     public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
         if (!(Exceptions.peel(cause) instanceof ApiException refusal)) return null;
+        // A refusal is the client's error, and its detail quotes the request, so it stays out of the log.
+        context.setShouldReportUnloggedExceptions(false);
         MediaType contentType = context.request().contentType();
         boolean isGrpc = context.sessionProtocol().isMultiplex()
                 && contentType != null

@@ -1,0 +1,23 @@
+package io.fenceq.broker;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import org.junit.jupiter.api.Test;
+
+class HttpProblemsTest {
+    @Test
+    void logsUnexpectedExceptionsButNotRefusals() {
+        assertTrue(isLogged(new IllegalStateException("unexpected")));
+        assertFalse(isLogged(ApiException.createInvalidArgument("unknown field")));
+    }
+
+    private static boolean isLogged(Throwable cause) {
+        var context = ServiceRequestContext.of(HttpRequest.of(HttpMethod.GET, "/"));
+        var unused = new HttpProblems().onServiceException(context, cause);
+        return context.shouldReportUnloggedExceptions();
+    }
+}

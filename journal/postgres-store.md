@@ -33,6 +33,9 @@ Only the last was built. The others were judged by counting row operations.
   removes members only after it has itself polled without a gap for 1.5 s, so that a failover moves no shard. View versions follow the
   server's clock, because a failover may lose one.
 
+A chaos run with repeated failovers found that a starting broker exited when a standby cancelled the driver's role query with a recovery
+conflict. The list of transient errors had been too short; now only a list of permanent errors is fatal.
+
 ## Measurements
 
 `peer` workload; PostgreSQL 18.6 with two standbys and `ANY 1`; servers and 3 brokers (G1, JDK 17) on 12 cores of an otherwise idle

@@ -93,7 +93,9 @@ public final class LocalPostgres implements AutoCloseable {
     }
 
     public void promote() throws IOException, InterruptedException {
-        waitUntilTrue("SELECT NOT pg_is_in_recovery() OR pg_promote()");
+        // A query that waited for the promotion would hold up the replay with its snapshot.
+        waitUntilTrue("SELECT pg_promote(wait => false)");
+        waitUntilTrue("SELECT NOT pg_is_in_recovery()");
     }
 
     /** Changes a setting of the running server. */

@@ -32,10 +32,11 @@ public final class PostgresStore implements Store {
     private static final int READER_COUNT = 2;
     private static final int CHECKPOINTER_COUNT = 2;
     private static final int MAX_WRITES_PER_TRANSACTION = 8;
-    /** SQLSTATE classes: connection exception, insufficient resources, operator intervention. */
-    private static final List<String> TRANSIENT_STATE_CLASSES = List.of("08", "53", "57");
-    /** The server rejected the connection, for example because it asked for a password and none was given. */
-    private static final String CONNECTION_REJECTED_STATE = "08004";
+    /**
+     * The SQLSTATE prefixes of failures that need an operator: a rejected connection, an unsupported feature, an invalid
+     * parameter, failed authentication, a missing database, a missing privilege or table, and fenceq's own refusals.
+     */
+    private static final List<String> PERMANENT_STATES = List.of("08004", "0A", "22", "28", "3D", "42", "FQ");
 
     private static final Logger LOG = LoggerFactory.getLogger(PostgresStore.class);
 
@@ -73,18 +74,17 @@ public final class PostgresStore implements Store {
 
     private static StoreLayout waitForDatabase(DatabaseUrl url, int shardCount)
             throws IOException, InterruptedException {
-        for (int attempt = 1; ; attempt++) {
+        String loggedFailure = null;
+        while (true) {
             try (Connection connection = url.openConnection()) {
                 Schema.migrate(connection, shardCount);
                 Schema.warnOfAsynchronousStandbys(connection);
                 return Schema.checkDatabase(connection);
             } catch (SQLException e) {
                 String state = String.valueOf(e.getSQLState());
-                if (state.equals(CONNECTION_REJECTED_STATE)
-                        || TRANSIENT_STATE_CLASSES.stream().noneMatch(state::startsWith)) {
-                    throw describeFailure(url, e);
-                }
-                if (attempt == 1) LOG.warn("Waiting for {}: {}", url, e.getMessage());
+                if (PERMANENT_STATES.stream().anyMatch(state::startsWith)) throw describeFailure(url, e);
+                if (!Objects.equals(loggedFailure, e.getMessage())) LOG.warn("Waiting for {}: {}", url, e.getMessage());
+                loggedFailure = e.getMessage();
             }
             Thread.sleep(SessionThread.RECONNECT_INTERVAL_MILLIS);
         }

@@ -36,6 +36,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -101,6 +103,20 @@ class PostgresStoreTest {
                         .distinct()
                         .count());
         assertEquals(Schema.VERSION, executeSql("SELECT count(*) FROM fenceq.migrations"));
+    }
+
+    @Test
+    void keepsConnectingAfterTransientServerError() throws Exception {
+        connect().close();
+        var url = DatabaseUrl.parse(server.getUrl(database) + "&options=-c%20lock_timeout=20");
+        try (Connection connection = server.openConnection(database);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; LOCK fenceq.migrations");
+            var pending = PostgresStore.connect(storeThread, url, SHARD_COUNT, WriteTimeouts.NONE);
+            assertThrows(TimeoutException.class, () -> pending.get(1, TimeUnit.SECONDS));
+            statement.execute("COMMIT");
+            stores.add(new BlockingStore(pending.get(), storeThread));
+        }
     }
 
     @Test

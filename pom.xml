@@ -88,7 +88,16 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
-          <configuration><failIfNoSpecifiedTests>false</failIfNoSpecifiedTests></configuration>
+          <configuration>
+            <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <properties>
+              <!-- Applies to each test and lifecycle method without @Timeout. -->
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = 5 m
+                junit.jupiter.execution.timeout.threaddump.enabled = true
+              </configurationParameters>
+            </properties>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>

@@ -1,15 +1,12 @@
 package io.fenceq.cli;
 
-import com.google.common.net.InetAddresses;
+import io.fenceq.transport.LoopbackPorts;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /**
@@ -17,13 +14,6 @@ import java.util.stream.Collectors;
  * client ports, the store nodes' ports, and the brokers' ports for each other.
  */
 final class ClusterLayout {
-    private static final String HOST = "127.0.0.1";
-
-    // Free ranges are sought below the ports that the operating system gives to outgoing connections.
-    private static final int MIN_RANDOM_PORT = 20_000;
-    private static final int MAX_RANDOM_PORT = 32_767;
-    private static final int MAX_PORT_ATTEMPTS = 100;
-
     private ClusterLayout() {}
 
     /** Returns the nodes, without process IDs, or throws if one of their ports is in use. */
@@ -100,29 +90,21 @@ final class ClusterLayout {
     }
 
     private static String formatAddress(int port) {
-        return HOST + ":" + port;
+        return LoopbackPorts.HOST + ":" + port;
     }
 
     private static int selectBasePort(ClusterOptions options) throws IOException {
         int portCount = options.getPortCount();
-        boolean isRandom = options.basePort() == 0;
-        for (int attempt = 1; ; attempt++) {
-            int basePort = isRandom
-                    ? ThreadLocalRandom.current().nextInt(MIN_RANDOM_PORT, MAX_RANDOM_PORT - portCount)
-                    : options.basePort();
-            try {
-                for (int port = basePort; port < basePort + portCount; port++) checkPortIsFree(port);
-                return basePort;
-            } catch (IOException e) {
-                if (!isRandom || attempt == MAX_PORT_ATTEMPTS) throw e;
-            }
-        }
+        int basePort = options.basePort();
+        if (basePort == 0) return LoopbackPorts.reservePorts(portCount);
+        for (int port = basePort; port < basePort + portCount; port++) checkPortIsFree(port);
+        return basePort;
     }
 
     /** Otherwise another cluster on these ports would answer in place of the new nodes. */
     private static void checkPortIsFree(int port) throws IOException {
-        try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(InetAddresses.forString(HOST), port));
+        try {
+            LoopbackPorts.checkPortIsFree(port);
         } catch (IOException e) {
             throw new IOException(
                     "cannot listen on " + formatAddress(port) + ": " + e.getMessage() + "; choose another --base-port",

@@ -8,12 +8,11 @@ import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.net.Proxy;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,7 +57,7 @@ public final class EmbeddedServer implements AutoCloseable {
         }
         var brokerConfig = new BrokerConfig(
                 NODE_NAME, listenAddress, "127.0.0.1:0", null, 1, BrokerConfig.getDefaultBufferBudgetBytes());
-        String storeAddress = findFreeAddress();
+        String storeAddress = LoopbackPorts.reserveAddress();
         // Both nodes spend their start-up on loading classes, so they start in parallel.
         var storeStart = new FutureTask<>(() -> startStore(dataDirectory, storeAddress, onFatalError));
         new Thread(storeStart, "fenceq-store-start").start();
@@ -92,12 +91,6 @@ public final class EmbeddedServer implements AutoCloseable {
     public void close() {
         broker.close();
         store.close();
-    }
-
-    private static String findFreeAddress() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
     }
 
     private static StoreNode startStore(Path dataDirectory, String address, Consumer<Throwable> onFatalError)

@@ -14,11 +14,10 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,10 +82,7 @@ class ReplicaSetsTest {
     }
 
     private String startSet(ReplicaSet set) throws Exception {
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+        String address = LoopbackPorts.reserveAddress();
         startNode(address, set);
         new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, TIMEOUT);
         return address;

@@ -4,19 +4,17 @@ import io.fenceq.store.Store;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -40,16 +38,12 @@ final class StoreCluster implements AutoCloseable {
     StoreCluster(Path directory, UnaryOperator<StoreNodeOptions> customizer) throws IOException {
         this.directory = directory;
         this.customizer = customizer;
-        while (Set.copyOf(addressByName.values()).size() < NODE_NAMES.size()) {
-            for (String name : NODE_NAMES) assignAddress(name);
-        }
+        for (String name : NODE_NAMES) assignAddress(name);
     }
 
     /** Nodes that start from now on know the new node. */
     void assignAddress(String name) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            addressByName.put(name, "127.0.0.1:" + socket.getLocalPort());
-        }
+        addressByName.put(name, LoopbackPorts.reserveAddress());
     }
 
     void startAndInitialize() throws IOException, InterruptedException {

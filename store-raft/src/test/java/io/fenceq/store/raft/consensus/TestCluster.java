@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,11 +38,6 @@ final class TestCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     /** Longer than an election after a silent leader. */
     private static final Duration OBSERVATION_TIME = Duration.ofMillis(1_500);
-
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped replica. */
-    private static final int FIRST_PORT = 20_000;
-
-    private static final int PORT_COUNT = 10_000;
 
     private final Path directory;
     private final int groupCount;
@@ -79,13 +73,10 @@ final class TestCluster implements AutoCloseable {
 
     /** Replicas that start from now on have {@code name} among their peers. */
     void assignAddress(String name) {
-        while (!addressByName.containsKey(name)) {
-            int port = FIRST_PORT + new Random().nextInt(PORT_COUNT);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                addressByName.put(name, "127.0.0.1:" + socket.getLocalPort());
-            } catch (IOException portInUse) {
-                // The loop tries another port.
-            }
+        try {
+            addressByName.putIfAbsent(name, LoopbackPorts.reserveAddress());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -105,6 +105,10 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private RunOptions createRunOptions() throws IOException {
+        // The default address or FENCEQ_ADDRESS may name a production cluster, so the target of a load is explicit.
+        checkArgument(
+                connection.addresses != null || connection.dataDirectory != null,
+                "bench requires --address or --data-dir");
         List<Long> pids = new ArrayList<>();
         for (ClusterNode node : connection.readLocalNodes()) {
             PidFile.findProcess(ClusterLayout.getPidFile(Objects.requireNonNull(connection.dataDirectory), node.name()))

@@ -1,5 +1,6 @@
 package io.fenceq.transport;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
@@ -52,13 +53,13 @@ public final class LoopbackPorts {
     /** Throws if a TCP listener cannot bind {@code port}. */
     public static void checkPortIsFree(int port) throws IOException {
         try (var socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(HOST, port));
+            socket.bind(new InetSocketAddress(InetAddresses.forString(HOST), port));
         }
     }
 
     /** Reserves before it probes, so that a probe never occupies a port that another process has reserved. */
     static synchronized void reservePort(int port) throws IOException {
-        RESERVATIONS.add(new DatagramSocket(new InetSocketAddress(HOST, port)));
+        RESERVATIONS.add(new DatagramSocket(new InetSocketAddress(InetAddresses.forString(HOST), port)));
         if (RESERVATIONS.size() > MAX_RESERVATIONS) RESERVATIONS.remove().close();
         checkPortIsFree(port);
     }

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.net.BindException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.junit.jupiter.api.Test;
 
@@ -21,8 +21,7 @@ class LoopbackPortsTest {
 
     @Test
     void refusesThePortOfAListener() throws IOException {
-        try (var listener = new ServerSocket()) {
-            listener.bind(new InetSocketAddress(LoopbackPorts.HOST, 0));
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             assertThrows(BindException.class, () -> LoopbackPorts.reservePort(listener.getLocalPort()));
         }
     }

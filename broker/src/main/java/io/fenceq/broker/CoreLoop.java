@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * at the end of the event loop iteration and treats an exception as fatal.
  */
 final class CoreLoop implements Executor, Clock {
-    final FlushPacer pacer = new FlushPacer();
-
     private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-core");
     private final Consumer<Throwable> onFatalError;
     private final long originNanos = System.nanoTime();
@@ -109,14 +107,8 @@ final class CoreLoop implements Executor, Clock {
     private void flushCore() {
         isFlushScheduled = false;
         if (core == null || isStopped) return;
-        long nowNanos = getNanos();
-        if (nowNanos < pacer.getNextFlushNanos()) {
-            setTimer(pacer.getNextFlushNanos());
-            return;
-        }
         try {
             setTimer(core.flush());
-            pacer.recordFlush(nowNanos);
             if (isDraining && core.isDrained()) drained.complete(true);
         } catch (Throwable cause) {
             handleFatalError(cause);

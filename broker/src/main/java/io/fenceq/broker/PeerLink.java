@@ -32,7 +32,6 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     private final Parser<I> parser;
     private final @Nullable Function<Link<O>, LinkListener<I>> acceptor;
     private @Nullable Connection connection;
-    private boolean wasOpened;
 
     /** Null until the core accepts the link, and after it closes the link. */
     private @Nullable LinkListener<I> listener;
@@ -61,7 +60,6 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
 
     @Override
     public void send(O frame) {
-        coreLoop.pacer.recordFrame();
         byte[] body = frame.toByteArray();
         requireNonNull(connection).send(Frames.allocateFrame(body.length).writeBytes(body));
     }
@@ -80,8 +78,6 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     @Override
     public void onOpen(Connection openConnection) {
         connection = openConnection;
-        wasOpened = true;
-        coreLoop.pacer.addLinks(1);
         if (acceptor != null) coreLoop.runInCore(() -> listener = acceptor.apply(this));
     }
 
@@ -101,7 +97,6 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     @Override
     public void onClose(Connection source, String reason) {
         LOG.debug("A connection to another broker ended: {}", reason);
-        if (wasOpened) coreLoop.pacer.addLinks(-1);
         LinkListener<I> receiver = listener;
         listener = null;
         if (receiver != null) coreLoop.runInCore(receiver::onClosed);

@@ -7,7 +7,7 @@ Every timing here is an indication from a busy, shared machine (load average 12 
 
 48 queues and up to 5 million ordering keys. Three replicas of the largest run would not fit the disk, so most runs have
 one replica, with 1 GiB of heap. Memory is the proportional set size after the drain. With one replica the brokers' heaps
-were pre-touched, so their 2.2 to 2.3 GiB show only that they stayed within the limit. Every run passed its checks.
+were pre-touched, so their 1.9 to 2.3 GiB show only that they stayed within the limit. Every run passed its checks.
 
 | Tasks | Replicas | Fill (tasks/s) | Enqueue p99, empty and full (ms) | Takeover (s) | Drain (tasks/s) | Replica memory (MiB) | Rows on disk when full (MiB) |
 |---|---|---|---|---|---|---|---|
@@ -15,10 +15,11 @@ were pre-touched, so their 2.2 to 2.3 GiB show only that they stayed within the 
 | 3 million of 16 B | 3 | 77,300 | 11, 12 | 0.60 | 28,300 | 3,444 (2 GiB heap) | 843 to 988 |
 | 10 million of 16 B, before the changes below | 3 | 74,100 | 33, 11 | 0.31 | 20,900 | 3,877 (2 GiB heap) | 2,448 |
 | 100 million of 16 B | 1 | 53,400 | 3.8, 13.6 | 0.94 | 25,000 | 3,346 | 23,956 |
+| 20 million of 256 B | 1 | 100,700 | 17, 37 | 0.27 | 33,900 | 2,405 | 12,071 |
 
-Only the first run was drained completely; the others stopped after 45 to 120 s, and counted the rest. The takeover follows
-the machine's load, not the backlog. The largest run's p99 is 3.6 times its empty value, measured right after the fill and
-half an hour later than that value, so the target of twice is not shown. Its brokers were restarted several times during the fill,
+Only the first run was drained completely; the others stopped after 20 to 120 s, and counted the rest. The takeover follows
+the machine's load, not the backlog. The p99 at 100 million tasks is 3.6 times its empty value, measured right after the fill and
+half an hour later than that value, so the target of twice is not shown. That run's brokers were restarted several times during the fill,
 and its last 42 million tasks were enqueued without the first version of the throttle (see [overload](overload.md)).
 
 | Other runs, one replica | Result |

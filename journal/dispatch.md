@@ -15,8 +15,8 @@ knows which worker got an attempt, so it cannot be sent again. A pull therefore 
 
 **Announce, then pull, for every task** needs three commits per task and a broker round trip before the lease. Standing credits
 let the enqueue and the lease share a commit. Each hand-out earns its owner two standing credits, up to as many as the gateway keeps
-in reserve, so credits follow the load without configuration, and an idle cluster holds none. Announcements go to three gateways,
-then to four times as many every 2 ms.
+in reserve, so credits follow the load without configuration, and an idle cluster holds none. Announcements went to three gateways,
+then to four times as many every 2 ms; [scale.md](scale.md) tells why that changed.
 
 **Recovering a lost hand-out.** Pushing the same attempt again forces the SDK to remember finished attempts until no stream can
 still deliver them, and needs a credit and a deadline for a push that no pull asked for. Instead the owner sends a *notice*, and a

@@ -24,7 +24,7 @@ These were compared by arithmetic. Only the last was built.
 - The leader of group 0 holds the members in memory (`MembershipService`). A view version is the Raft term in the upper
   32 bits and a counter below. A term has one leader and is durable, so versions increase without a write.
 - A closed connection removes its member at once. Silence removes it after 1.2 s, which is six heartbeats.
-- All changes of one event loop iteration become one delta. A delta names its base by a digest, the sum of the members'
+- All changes of one event loop iteration become one delta, and large clusters are [paced](scale.md). A delta names its base by a digest, the sum of the members'
   hashes, instead of by version, so it also applies across leaders. A client whose digest differs asks for the whole view.
 - A new leader publishes nothing and confirms no heartbeat for 1.2 s. Clients repeat their last heartbeat as soon as they
   learn of the election, with the digest of their view. When the registered members match the digest of the newest

@@ -18,7 +18,7 @@ checksums at the end.
 The same test fails with a build whose log and vote files are not synced. After one cut on all machines, each replica found its files
 damaged and waited for an intact peer, and no task completed again. So it shows that unsynced writes are really dropped. It does not
 exercise the checker's detection of a lost task.
-@@REPEAT@@
+
 A build in which one task in 2,000 ignores its ordering key was reported as `REORDERED_TASK` by both of two generators on separate
 machines (16 and 27 times in 16 s).
 
@@ -85,6 +85,12 @@ frames sent. It is removed again; the throughput table and the run on 1,000 mach
 
 What did matter was the number of workers: 12 machines at 84,000 tasks/s had a p50 of 282 ms with 6,000 workers and two brokers per
 machine, and 45 ms with 36 workers and one broker per machine.
+
+## 1,000 machines
+
+The scripts were rehearsed on 100 machines (460,533 tasks, no violation). In the large run the 201 failed enqueues were not traced. Three
+machines had missing links for minutes, and membership sees only the path to the store, so that is the likely cause. The generator with a p99 of
+42 s was the one whose brokers were all in the zone that was cut off.
 
 ## Open: collapse under overload
 

@@ -38,3 +38,6 @@ barriers and 64-bit references cost them more than the pauses that it saves. On 
 from 8.5 to 6.9 ms on `peer` and from 13.4 to 8.6 ms on `reference` (one run each; [event-loop-pacing.md](event-loop-pacing.md)).
 With a young generation of 2 GiB, a broker paused for 8-12 ms every 6-12 s. The cost: with a backlog of seconds in memory, young
 pauses reached 60-110 ms. The heap is pre-touched, on huge pages, when there are two cores per node.
+
+With the larger young generation, start-up objects were copied again in every collection for the first minute, and a broker paused
+for 17-25 ms. A tenuring threshold of 1 brought the pauses on `reference` back to 8-11 ms. Its effect on p99 was not isolated.

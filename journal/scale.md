@@ -13,10 +13,10 @@ addresses.
 
 Three machines each ran a replica and a broker, under the `chaos` workload at 3,000 tasks/s. Power was cut 20 times on all three at
 once and then 20 times on one, dropping unsynced writes. The result was no violation and no failed enqueue in 1,510,853 tasks, and equal
-checksums at the end.
+checksums at the end. A repeat at 7809bd7 and 2,000 tasks/s, with 20 cuts on all machines and 3 on one, gave the same result.
 
 The same test fails with a build whose log and vote files are not synced. After one cut on all machines, each replica found its files
-damaged and waited for an intact peer, and no task completed again. So it shows that unsynced writes are really dropped. It does not
+suspect and waited for an intact peer, and no task completed again. So it shows that unsynced writes are really dropped. It does not
 exercise the checker's detection of a lost task.
 
 A build in which one task in 2,000 ignores its ordering key was reported as `REORDERED_TASK` by both of two generators on separate
@@ -101,5 +101,10 @@ up to 30 s, while most enqueues were still acknowledged. No guarantee was violat
 - Mean disk latency was under 1.5 ms, shards did not move much, and there was no storm of resent commits.
 - The brokers refused millions of enqueues as `OVERLOADED`. The rule that starts that throttle has changed since.
 
-The 6 s match the time in which one slow replica set or owner would absorb every credit of a pool. That is a guess. If it holds, the fix is to
+The throttle is the first suspect. At 7809bd7, `reference` on three machines started it while the JVMs were cold, and it never ended: 5 million
+refusals, and a p99 above 30 s before any fault. With `tryAcquire` always true, the same machines caught up within 22 s on two of three generators
+(p99 0.12 to 0.19 s), while the third still had a p99 of 6 s at 37 s. The throttle ends only when the lag is under 5 ms and nothing is refused, and its minimum of 128
+per link ignores the round trip.
+
+That does not explain acknowledged tasks that were not dispatched. The 6 s match the time in which one slow replica set or owner would absorb every credit of a pool. That is a guess. If it holds, the fix is to
 limit the share of a pool's credits that one store group's uncommitted leases may hold.

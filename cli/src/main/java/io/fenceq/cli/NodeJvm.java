@@ -47,7 +47,7 @@ final class NodeJvm {
             // A store node keeps its mutation buffers in the old generation.
             command.addAll(
                     List.of("-XX:+UseParallelGC", "-XX:NewRatio=" + (role.equals(ClusterNode.STORE_ROLE) ? 2 : 1)));
-            // Collections are seconds apart, so what survives two is long-lived, and copying it again only lengthens them.
+            // Collections are seconds apart, so an object that survives two is long-lived and is promoted.
             command.addAll(List.of("-XX:InitialTenuringThreshold=1", "-XX:MaxTenuringThreshold=1"));
             command.add("-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTOR_THREADS, Math.max(2, coreCount / 3)));
         }

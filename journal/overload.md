@@ -64,3 +64,10 @@ only after parsing. This was found by reading the code. Messages over 64 KiB are
 - A saturated store, with idle brokers, meets only the fixed limits.
 - The limit is at least 128 per pair of brokers, so in a cluster of hundreds only the fixed limits protect one owner.
 - A flood that saturates a core thread raises the latency of every queue on it. The throttle bounds that, but not to twice the idle value.
+
+## The throttle's minimum
+
+On separate machines, the first throttle started while the JVMs were cold and never ended ([scale.md](scale.md)). It lowered the limit
+whenever the lag exceeded 5 ms, which a busy broker that keeps up also reaches, down to 128 per link: at a latency of 100 ms, that is
+less than the reference load. The limit now falls only above the lag that starts the throttle, and stops at 1,024. Unit tests cover
+both; the runs above and those on separate machines were not repeated.

@@ -22,17 +22,22 @@ final class EnqueueThrottle {
     private static final int CHECKS_BEFORE_START = 5;
 
     /** Once started, the limit falls while the lag is above this, and rises otherwise. */
-    private static final long TARGET_LAG = 5 * MILLISECOND;
+    private static final long TARGET_LAG = START_LAG;
 
     /** Longer than the SDK's maximum backoff, so that its next wave of retries meets the throttle. */
     private static final int CHECKS_WITHOUT_REFUSAL_BEFORE_END = 30;
 
-    private static final int MIN_LIMIT = 128;
+    /**
+     * The lowest limit is this share of maxPendingEnqueues, or 1,024 by default. The limit divided by the latency is the
+     * rate that remains, so with less, a cluster on a slow network refuses a load that it could carry.
+     */
+    private static final int MIN_LIMIT_DIVISOR = 32;
 
     /** A shard with fewer enqueues in flight is never refused. */
     private static final int MIN_SHARD_SHARE = 4;
 
     private final int shardCount;
+    private final int minLimit;
     private final Map<Long, Permit> permitsByRequestId = new HashMap<>();
     private int[] taskCountByShard = {};
     private int taskCount;
@@ -45,7 +50,8 @@ final class EnqueueThrottle {
 
     private record Permit(int shard, int taskCount) {}
 
-    EnqueueThrottle(int shardCount) {
+    EnqueueThrottle(int shardCount, int maxPendingEnqueues) {
+        minLimit = Math.max(128, maxPendingEnqueues / MIN_LIMIT_DIVISOR);
         this.shardCount = shardCount;
     }
 
@@ -84,9 +90,9 @@ final class EnqueueThrottle {
             if (taskCountByShard.length == 0) taskCountByShard = new int[shardCount];
             laggingCheckCount = 0;
             checkCountSinceRefusal = 0;
-            limit = 4 * MIN_LIMIT;
+            limit = 4 * minLimit;
         } else if (lagNanos > TARGET_LAG) {
-            limit = Math.max(MIN_LIMIT, limit - limit / 8);
+            limit = Math.max(minLimit, limit - limit / 8);
         } else if (checkCountSinceRefusal++ == 0) {
             limit += limit / 8;
         } else if (checkCountSinceRefusal > CHECKS_WITHOUT_REFUSAL_BEFORE_END) {

@@ -41,7 +41,8 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     OwnerLink(Router router, Member member, PeerConnector peers) {
         this.router = router;
         incarnation = member.incarnation();
-        throttle = new EnqueueThrottle(router.context.layout.getShardCount());
+        throttle =
+                new EnqueueThrottle(router.context.layout.getShardCount(), router.context.options.maxPendingEnqueues());
         refusal = Problems.createResponse(
                 ErrorCode.OVERLOADED,
                 "broker " + router.context.nodeName + " or the owner " + member.name()

@@ -70,4 +70,6 @@ only after parsing. This was found by reading the code. Messages over 64 KiB are
 On separate machines, the first throttle started while the JVMs were cold and never ended ([scale.md](scale.md)). It lowered the limit
 whenever the lag exceeded 5 ms, which a busy broker that keeps up also reaches, down to 128 per link: at a latency of 100 ms, that is
 less than the reference load. The limit now falls only above the lag that starts the throttle, and stops at 1,024. Unit tests cover
-both; the runs above and those on separate machines were not repeated.
+both; the runs above and those on separate machines were not repeated. On one quiet machine, `peer` at 100,000 tasks/s had
+completed 71,000/s with 606,000 failed enqueues, and a rate search had ended at 71,875. After this change, with a JVM warm-up at
+45,000/s and the lower tenuring threshold, 100,000/s passed with a p99 of 13.1 ms. The three were not separated.

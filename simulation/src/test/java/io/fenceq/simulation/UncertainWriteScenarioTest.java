@@ -58,6 +58,38 @@ class UncertainWriteScenarioTest {
     }
 
     @Test
+    void gatewayRetryOfAppliedEnqueueIsNoDuplicate() {
+        Request.Builder enqueue = createEnqueue("account", "charge");
+        SimulatedBroker gateway = scenario.getOtherBroker();
+        scenario.call(gateway, createEnqueue("other", "resolves the queue"));
+
+        assertFalse(callAcrossCrash(gateway, enqueue).getEnqueueTask().getDuplicate());
+        assertTrue(scenario.call(gateway, enqueue).getEnqueueTask().getDuplicate());
+    }
+
+    @Test
+    void gatewayRetryOfAppliedCompletionIsNoDuplicate() {
+        scenario.enqueueTask("account", "charge");
+        Request.Builder completion = Scenario.createCompletion(scenario.leaseTask());
+        SimulatedBroker gateway = scenario.getOtherBroker();
+
+        assertFalse(callAcrossCrash(gateway, completion).getCompleteTask().getDuplicate());
+        assertTrue(scenario.call(gateway, completion).getCompleteTask().getDuplicate());
+    }
+
+    /** The owner crashes before its commit of {@code request} is applied, so the gateway repeats the request. */
+    private Response callAcrossCrash(SimulatedBroker gateway, Request.Builder request) {
+        List<Runnable> writes = scenario.holdWritesOf(firstOwner);
+        CompletableFuture<Response> pendingResponse = scenario.submit(gateway, request);
+        scenario.runUntil(() -> !writes.isEmpty());
+        firstOwner.getNode().kill();
+        writes.forEach(Runnable::run);
+        Response response = scenario.await(pendingResponse);
+        assertFalse(response.hasProblem(), response.toString());
+        return response;
+    }
+
+    @Test
     void resendsLostWriteUnderNextEpochAndIgnoresItsLateCopy() {
         LeaseRecord before = scenario.getLease();
         List<Runnable> writes = scenario.holdWrites(1);

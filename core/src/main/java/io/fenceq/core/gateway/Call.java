@@ -17,17 +17,26 @@ final class Call {
     final Principal principal;
     final long deadlineNanos;
 
+    /** The ID of a completion, or of the first task of an enqueue. The further tasks have the following IDs. */
+    final int id;
+
     /** Whether a step may have been applied without its result being known. */
     boolean isInDoubt;
 
     private final Consumer<Response> callback;
     private boolean isAnswered;
 
+    /** Creates a call that neither enqueues nor completes. */
     Call(Context context, Principal principal, Consumer<Response> callback) {
-        this(principal, context.getNanos() + TIMEOUT, callback);
+        this(context, principal, 0, callback);
     }
 
-    private Call(Principal principal, long deadlineNanos, Consumer<Response> callback) {
+    Call(Context context, Principal principal, int id, Consumer<Response> callback) {
+        this(principal, context.getNanos() + TIMEOUT, id, callback);
+    }
+
+    private Call(Principal principal, long deadlineNanos, int id, Consumer<Response> callback) {
+        this.id = id;
         this.principal = principal;
         this.deadlineNanos = deadlineNanos;
         this.callback = callback;
@@ -35,7 +44,7 @@ final class Call {
 
     /** Returns a call with this call's deadline and an outcome of its own. */
     Call createPart(Consumer<Response> partCallback) {
-        return new Call(principal, deadlineNanos, partCallback);
+        return new Call(principal, deadlineNanos, id, partCallback);
     }
 
     long getStartNanos() {

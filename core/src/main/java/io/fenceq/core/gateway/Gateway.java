@@ -44,10 +44,12 @@ public final class Gateway {
     private final Set<ClientStream> streams = new LinkedHashSet<>();
     private final Timers.Timer streamTimer;
     private AuditListener auditListener = (principal, request, response) -> {};
+    private int nextCallId;
     private boolean isDraining;
 
     public Gateway(Context context, Membership membership, Supplier<List<StoreReplica>> replicas, PeerConnector peers) {
         this.context = context;
+        nextCallId = context.random.nextInt();
         outbox = new FrameWriter.Outbox(context);
         admission = new Admission(
                 context, "the gateway", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
@@ -95,7 +97,9 @@ public final class Gateway {
             callback.accept(response);
         };
         if (request.hasLeaseTasks()) return polls.leaseTasks(principal, request.getLeaseTasks(), admittedCallback);
-        startCall(new Call(context, principal, admittedCallback), request);
+        var call = new Call(context, principal, nextCallId, admittedCallback);
+        nextCallId += Math.max(1, Admission.countEnqueues(request));
+        startCall(call, request);
         return () -> {};
     }
 

@@ -5,6 +5,7 @@ import io.fenceq.core.PeerConnector;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.Problems;
@@ -63,7 +64,10 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
             return;
         }
         stepsById.put(step.request.getId(), step);
-        writer.append(step.request.getSerializedSize()).addRequests(step.request);
+        ShardRequest request = step.call.isInDoubt
+                ? step.request.toBuilder().setIsInDoubt(true).build()
+                : step.request;
+        writer.append(request.getSerializedSize()).addRequests(request);
     }
 
     @Override

@@ -45,6 +45,7 @@ final class TaskRequests {
                         ShardRequest.newBuilder()
                                 .setShard(route.getShard(orderingKey.isEmpty() ? taskKey : orderingKey))
                                 .addQueueIds(route.queueId())
+                                .addCallIds(call.id)
                                 .setRequest(request),
                         () -> routeByKey(call, request, queue, orderingKey, taskKey),
                         response -> call.reply(response.getResponse())));
@@ -54,7 +55,7 @@ final class TaskRequests {
         int shard = requireNonNull(Receipt.parse(Receipt.getText(request))).shard();
         router.send(
                 call,
-                ShardRequest.newBuilder().setShard(shard).setRequest(request),
+                ShardRequest.newBuilder().setShard(shard).addCallIds(call.id).setRequest(request),
                 response -> call.reply(response.getResponse()));
     }
 
@@ -110,7 +111,7 @@ final class TaskRequests {
                 ShardRequest.newBuilder().setShard(routedTasks.get(0).getValue().getShard(key));
         var batch = EnqueueTasksRequest.newBuilder();
         for (var entry : routedTasks) {
-            request.addQueueIds(entry.getValue().queueId());
+            request.addQueueIds(entry.getValue().queueId()).addCallIds(batchCall.id + entry.getKey().index);
             batch.addTasks(entry.getKey().request);
         }
         Call part = createPart(batchCall, tasks, isInDoubt, results, onDone);

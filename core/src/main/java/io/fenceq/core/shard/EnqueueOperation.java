@@ -27,6 +27,7 @@ final class EnqueueOperation extends RequestOperation {
             QueuePartition partition,
             TaskRow task,
             long contentDigest,
+            int callId,
             @Nullable DeduplicationRow deduplication) {}
 
     private final List<EnqueueTaskRequest> tasks;
@@ -53,6 +54,7 @@ final class EnqueueOperation extends RequestOperation {
                     partition,
                     requireTask(rowKeys.forTask(partition.getQueueId(), task.getTaskKey())),
                     rowKeys.digestContent(task.getOrderingKey(), task.getPayload()),
+                    getCallId(i),
                     task.hasDeduplication()
                             ? requireDeduplication(rowKeys.forDeduplication(
                                     partition.getQueueId(),
@@ -117,7 +119,8 @@ final class EnqueueOperation extends RequestOperation {
 
     private EnqueueTaskResponse enqueue(Item item) {
         DeduplicationRow deduplication = item.deduplication;
-        if (deduplication != null && deduplication.isWindowOpen()) {
+        boolean isApplied = item.task.exists() && isOwnEffect(item.task.record.getEnqueueCallId(), item.callId);
+        if (!isApplied && deduplication != null && deduplication.isWindowOpen()) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
             return EnqueueTaskResponse.newBuilder()
                     .setTaskId(deduplication.record.getTaskId())
@@ -126,11 +129,16 @@ final class EnqueueOperation extends RequestOperation {
                     .setOriginal(OriginalTask.newBuilder().setTaskKey(deduplication.record.getTaskKey()))
                     .build();
         }
-        boolean isDuplicate = item.task.exists();
-        if (isDuplicate) shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
-        else shard.lifecycle.createTask(item.task, item.partition, item.request, item.contentDigest, keyRow);
-        if (deduplication != null && !isDuplicate) {
-            deduplication.openWindow(item.task, item.request.getDeduplication().getWindowMillis());
+        boolean isDuplicate = item.task.exists() && !isApplied;
+        if (isDuplicate) {
+            shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
+        } else if (!isApplied) {
+            shard.lifecycle.createTask(
+                    item.task, item.partition, item.request, item.contentDigest, keyRow, item.callId);
+            if (deduplication != null) {
+                deduplication.openWindow(
+                        item.task, item.request.getDeduplication().getWindowMillis());
+            }
         }
         return EnqueueTaskResponse.newBuilder()
                 .setTaskId(item.task.record.getTaskId())

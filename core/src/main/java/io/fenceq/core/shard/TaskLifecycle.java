@@ -42,7 +42,12 @@ final class TaskLifecycle {
 
     /** Creates a task in a row that is absent or expired. The caller has required {@code keyRow}, unless it is empty. */
     void createTask(
-            TaskRow task, QueuePartition partition, EnqueueTaskRequest request, long contentDigest, ByteString keyRow) {
+            TaskRow task,
+            QueuePartition partition,
+            EnqueueTaskRequest request,
+            long contentDigest,
+            ByteString keyRow,
+            int callId) {
         TaskBody.Builder body = TaskBody.newBuilder().setPayload(request.getPayload());
         if (request.getHeadersCount() > 0) body.putAllHeaders(request.getHeadersMap());
         task.body = body.build();
@@ -51,6 +56,7 @@ final class TaskLifecycle {
                 .setQueueId(partition.getQueueId())
                 .setTaskKey(request.getTaskKey())
                 .setContentDigest(contentDigest)
+                .setEnqueueCallId(callId)
                 .setKeyRow(keyRow)
                 .setBodyBytes(task.body.getSerializedSize())
                 .setEnqueuedAt(shard.context.getWallMillis())
@@ -81,9 +87,9 @@ final class TaskLifecycle {
         setState(task, TaskState.LEASED, toDeadline(leaseMillis));
     }
 
-    void completeAttempt(Operation operation, TaskRow task) {
+    void completeAttempt(Operation operation, TaskRow task, int callId) {
         if (!requireKeyRelease(operation, task)) return;
-        task.record.setOutcome(Outcome.COMPLETED);
+        task.record.setOutcome(Outcome.COMPLETED).setCompletionCallId(callId);
         addEvent(task, TaskEvent.Type.COMPLETED, "");
         retire(task, TaskState.COMPLETED);
         shard.tenure.recordCompletion();

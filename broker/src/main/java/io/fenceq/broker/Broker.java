@@ -145,6 +145,7 @@ public final class Broker implements AutoCloseable {
                 (owner, listener) -> PeerLink.connectToOwner(coreLoop, transportSecurity, handshake, owner, listener));
         core.setAuditListener(AuditLog::recordOperatorAction);
         coreLoop.setCore(core);
+        clientServer.startServing();
         LOG.info(
                 "Reached the store, which has {} shards",
                 connectedStore.getLayout().getShardCount());

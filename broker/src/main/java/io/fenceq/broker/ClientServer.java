@@ -37,6 +37,7 @@ final class ClientServer {
     private final CoreAccess coreAccess;
     private final StreamApi streamApi;
     private final GrpcMetaServices metaServices;
+    private final CallGate callGate = new CallGate();
     private final Server server;
 
     /** Starts listening, or throws with a one-line message. */
@@ -52,7 +53,8 @@ final class ClientServer {
         BufferBudgets budgets = BufferBudgets.create(config.bufferBudgetBytes());
         ServerBuilder builder = configureConnections(openPort(socketAddress, security.transport(), budgets))
                 .decorator(accessControl::serveAuthenticated)
-                .decorator(new OriginPolicy(config, security));
+                .decorator(new OriginPolicy(config, security))
+                .decorator(callGate);
         Monitoring monitoring = new Monitoring(coreLoop, streamApi::getStreamCount, budgets, security);
         metaServices = new GrpcMetaServices(monitoring::queryReadiness, eventLoops.next());
         addServices(builder, monitoring, budgets.input());
@@ -73,15 +75,21 @@ final class ClientServer {
         return requireNonNull(server.activePort()).localAddress().getPort();
     }
 
+    /** Call it once the core runs. */
+    void startServing() {
+        callGate.open();
+    }
+
     /**
-     * Refuses new calls, waits for those in progress, and closes the port and all connections. Armeria's graceful
-     * shutdown would also wait for the refused calls, which need not stop coming.
+     * Closes the port, serves the open connections until they are idle, and closes them. Armeria's graceful shutdown
+     * would keep the port open meanwhile, so calls need not stop coming.
      */
     void stopServing() {
         metaServices.stopServing();
-        coreAccess.refuseNewCalls();
+        callGate.startStopping();
+        coreAccess.refuseNewStreams();
         streamApi.endStreams();
-        waitUntil(() -> !coreAccess.hasUnaryCalls() && streamApi.getStreamCount() == 0);
+        waitUntil(() -> callGate.isIdle(server.numConnections()) && streamApi.getStreamCount() == 0);
         // The future completes 2 s after the last connection has closed, when Armeria's acceptor thread ends.
         CompletableFuture<Void> stopped = server.stop();
         waitUntil(() -> stopped.isDone() || (server.activePort() == null && server.numConnections() == 0));
@@ -101,15 +109,18 @@ final class ClientServer {
                 .awaitUninterruptibly();
     }
 
-    private static ServerBuilder openPort(
-            InetSocketAddress address, TransportSecurity security, BufferBudgets budgets) {
+    private ServerBuilder openPort(InetSocketAddress address, TransportSecurity security, BufferBudgets budgets) {
         if (security.usesTls()) {
             return Server.builder()
                     .https(address)
                     .tlsProvider(new ClientTls(security))
-                    .childChannelPipelineCustomizer(pipeline -> ClientTls.installInterceptors(pipeline, budgets));
+                    .childChannelPipelineCustomizer(pipeline -> {
+                        callGate.observeConnection(pipeline);
+                        ClientTls.installInterceptors(pipeline, budgets);
+                    });
         }
         return Server.builder().http(address).childChannelPipelineCustomizer(pipeline -> {
+            callGate.observeConnection(pipeline);
             Http1Interceptor.install(pipeline);
             Http2Interceptor.install(pipeline, budgets);
         });

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the event loops of client connections to the core thread. */
@@ -35,7 +34,6 @@ final class CoreAccess {
 
     private final CoreLoop coreLoop;
     private final Map<EventExecutor, HandOff> handOffsByEventLoop = new HashMap<>();
-    private final AtomicInteger unaryCallCount = new AtomicInteger();
     private volatile boolean isStopping;
 
     CoreAccess(CoreLoop coreLoop, EventLoopGroup clientLoops, AccessControl accessControl) {
@@ -64,14 +62,9 @@ final class CoreAccess {
         return isStopping ? STOPPING : STORE_NOT_REACHED;
     }
 
-    /** Refuses further calls and streams. Those in progress continue. */
-    void refuseNewCalls() {
+    /** Streams in progress continue. */
+    void refuseNewStreams() {
         isStopping = true;
-    }
-
-    /** Returns whether the response to an accepted unary call has not been written yet. */
-    boolean hasUnaryCalls() {
-        return unaryCallCount.get() > 0;
     }
 
     /**
@@ -80,12 +73,6 @@ final class CoreAccess {
      */
     CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
         Principal principal = accessControl.getPrincipal(context);
-        unaryCallCount.incrementAndGet(); // Before isStopping is read, so that a stopping broker misses no call.
-        if (isStopping) {
-            unaryCallCount.decrementAndGet();
-            return CompletableFuture.completedFuture(
-                    Response.newBuilder().setProblem(STOPPING).build());
-        }
         UnaryCall call = new UnaryCall(getHandOff(context), principal);
         call.handOff.toCore().execute(() -> call.submitInCore(request));
 
@@ -95,7 +82,6 @@ final class CoreAccess {
         channel.closeFuture().addListener(onClose);
         var unused = context.log().whenComplete().thenRun(() -> {
             channel.closeFuture().removeListener(onClose);
-            unaryCallCount.decrementAndGet();
             call.cancelIfPending();
         });
         return call.response;
@@ -116,11 +102,10 @@ final class CoreAccess {
         }
 
         void submitInCore(Request request) {
-            BrokerCore core = getAvailableCore();
+            BrokerCore core = coreLoop.getCore();
             if (core == null) {
-                respondInCore(Response.newBuilder()
-                        .setProblem(getUnavailableProblem())
-                        .build());
+                respondInCore(
+                        Response.newBuilder().setProblem(STORE_NOT_REACHED).build());
             } else {
                 cancellation = core.submit(principal, request, this::respondInCore);
             }

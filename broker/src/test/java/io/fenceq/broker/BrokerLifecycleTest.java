@@ -4,6 +4,7 @@ import static io.fenceq.broker.TestBroker.BUFFER_BUDGET_BYTES;
 import static io.fenceq.broker.TestBroker.SHARD_COUNT;
 import static io.fenceq.broker.TestBroker.assertProblem;
 import static io.fenceq.broker.TestBroker.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -18,18 +19,23 @@ import io.fenceq.store.Store;
 import io.fenceq.store.testing.InMemoryCluster;
 import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoop;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.http.HttpRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class BrokerLifecycleTest {
@@ -95,6 +101,49 @@ class BrokerLifecycleTest {
 
             assertEquals(SHARD_COUNT, second.readMetric("fenceq_owned_shards"));
             assertEquals(50, second.countTasks("q"));
+        }
+    }
+
+    @Test
+    void holdsCallsUntilStoreIsReached() throws Exception {
+        CompletableFuture<EventLoop> coreThread = new CompletableFuture<>();
+        CompletableFuture<Store> connection = new CompletableFuture<>();
+        try (TestBroker first = TestBroker.start("broker-0", store, BUFFER_BUDGET_BYTES)) {
+            first.createQueue("q");
+            try (TestBroker starting = new TestBroker("broker-1", BUFFER_BUDGET_BYTES, eventLoop -> {
+                        coreThread.complete(eventLoop);
+                        return connection;
+                    });
+                    Socket socket = new Socket()) {
+                socket.connect(starting.getSocketAddress());
+                writeEnqueue(socket, "a");
+                assertEquals(503, starting.send("GET", "/readyz", "").statusCode());
+
+                connection.complete(store.connect(coreThread.join()));
+                assertEquals("HTTP/1.1 200 OK", readResponseHead(socket).get(0));
+            }
+            assertEquals(1, first.countTasks("q"));
+        }
+    }
+
+    @Test
+    void answersEveryEnqueueOfBusyConnectionsWhenStopped() throws Exception {
+        try (TestBroker first = TestBroker.start("broker-0", store, BUFFER_BUDGET_BYTES);
+                TestBroker second = TestBroker.start("broker-1", store, BUFFER_BUDGET_BYTES)) {
+            first.call("PUT", "/v1/queues/q", "{'orderingGroup':'q','partitionCount':" + SHARD_COUNT + "}");
+            AtomicInteger sentCount = new AtomicInteger();
+            List<FutureTask<Boolean>> producers = new ArrayList<>();
+            for (int index = 0; index < 4; index++) {
+                Socket socket = new Socket();
+                socket.connect(first.getSocketAddress());
+                producers.add(new FutureTask<>(() -> enqueueUntilConnectionCloses(socket, sentCount)));
+                new Thread(producers.get(index)).start();
+            }
+            waitUntil(() -> sentCount.get() > 100);
+
+            first.stopBroker();
+            for (FutureTask<Boolean> producer : producers) assertTrue(producer.get());
+            assertEquals(sentCount.get(), second.countTasks("q"));
         }
     }
 
@@ -165,6 +214,37 @@ class BrokerLifecycleTest {
         EventLoops.stopEventLoop(coreLoop.getEventLoop());
         assertSame(violation, fatalError.getNow(null));
         assertFalse(hasContinued.get());
+    }
+
+    /** Returns whether the broker announced the end of the connection in a response. */
+    private static boolean enqueueUntilConnectionCloses(Socket socket, AtomicInteger sentCount) throws IOException {
+        try (socket) {
+            while (true) {
+                writeEnqueue(socket, "task-" + sentCount.incrementAndGet());
+                List<String> head = readResponseHead(socket);
+                if (head.isEmpty()) return false;
+                assertEquals("HTTP/1.1 200 OK", head.get(0));
+                if (head.contains("connection: close")) return true;
+            }
+        }
+    }
+
+    private static void writeEnqueue(Socket socket, String taskKey) throws IOException {
+        String body = "{\"taskKey\":\"" + taskKey + "\",\"payload\":\"\"}";
+        String head = "POST /v1/queues/q/tasks HTTP/1.1\r\nhost: localhost\r\ncontent-length: " + body.length();
+        socket.getOutputStream().write((head + "\r\n\r\n" + body).getBytes(UTF_8));
+    }
+
+    /** Reads one response. Returns its status line and headers, or an empty list at the end of the stream. */
+    private static List<String> readResponseHead(Socket socket) throws IOException {
+        var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        List<String> head = reader.lines().takeWhile(line -> !line.isEmpty()).toList();
+        for (String line : head) {
+            if (!line.startsWith("content-length: ")) continue;
+            long bodyLength = Long.parseLong(line.substring("content-length: ".length()));
+            assertEquals(bodyLength, reader.skip(bodyLength));
+        }
+        return head;
     }
 
     private static boolean isSettled(TestBroker broker, int memberCount) throws Exception {

@@ -98,9 +98,9 @@ public final class BrokerCore {
         gateway.startDraining();
     }
 
-    /** Returns whether a draining broker can exit without failing a request. */
+    /** Returns whether a draining broker has handed over its shards and streams. Calls may be in progress. */
     public boolean isDrained() {
-        return membership.isDrainingPublished() && owner.isSettled() && gateway.isIdle();
+        return membership.isDrainingPublished() && owner.isSettled() && !gateway.hasStreams();
     }
 
     public boolean isReady() {

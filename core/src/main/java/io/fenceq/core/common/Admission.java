@@ -40,10 +40,6 @@ public final class Admission {
         update(request, -1);
     }
 
-    public boolean isEmpty() {
-        return enqueueCount == 0 && otherCount == 0;
-    }
-
     public Response createRefusal() {
         context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
         return Problems.createResponse(

@@ -127,8 +127,8 @@ public final class Gateway {
         streams.forEach(ClientStream::sendGoAway);
     }
 
-    public boolean isIdle() {
-        return admission.isEmpty() && streams.isEmpty();
+    public boolean hasStreams() {
+        return !streams.isEmpty();
     }
 
     void removeStream(ClientStream stream) {

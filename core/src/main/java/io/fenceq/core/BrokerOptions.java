@@ -17,6 +17,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  *     them. Other requests have four times this limit, so that workers drain an overloaded broker.
  * @param maxPendingBytes the size of those enqueues, and again of the hand-outs that await their commit
  * @param maxLeases leased tasks, beyond which the owner hands out no more
+ * @param loadResolution requests per second. Placement ignores a smaller load, and a smaller change of load.
  */
 public record BrokerOptions(
         int idBlockSize,
@@ -28,7 +29,8 @@ public record BrokerOptions(
         int maxCachedQueues,
         int maxPendingEnqueues,
         long maxPendingBytes,
-        int maxLeases) {
+        int maxLeases,
+        int loadResolution) {
     public static final int MAX_ID_BLOCK_SIZE = 1 << 20;
 
     public BrokerOptions {
@@ -50,6 +52,7 @@ public record BrokerOptions(
                 (int) (heapBytes / 4096),
                 (int) Math.min(32_768, heapBytes / 32_768),
                 Math.min(64 << 20, heapBytes / 32),
-                (int) (heapBytes / 8192));
+                (int) (heapBytes / 8192),
+                300);
     }
 }

@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 final class SingleBroker implements Clock {
     private static final long MILLISECOND = 1_000_000;
     private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
-    private static final BrokerOptions OPTIONS = new BrokerOptions(3, 512, 2, 0, 2, 16, 2, 4096, 64 << 20, 4096);
+    private static final BrokerOptions OPTIONS = new BrokerOptions(3, 512, 2, 0, 2, 16, 2, 4096, 64 << 20, 4096, 1_000);
 
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final SplittableRandom random = new SplittableRandom(1);

@@ -39,8 +39,9 @@ final class Scenario {
     static final long LEASE_MILLIS = 5_000;
     static final long TIMEOUT_NANOS = 30 * SECOND;
 
-    /** ID blocks of 2, no row cache, and index pages of 2 rows. */
-    private static final BrokerOptions OPTIONS = new BrokerOptions(2, 1 << 20, 2, 0, 2, 0, 100, 10_000, 1 << 20, 1_000);
+    /** ID blocks of 2, no row cache, index pages of 2 rows, and placement that reacts to 20 requests/s. */
+    private static final BrokerOptions OPTIONS =
+            new BrokerOptions(2, 1 << 20, 2, 0, 2, 0, 100, 10_000, 1 << 20, 1_000, 20);
 
     final Scheduler scheduler = new Scheduler(42, null);
     final SimulatedCluster cluster;

@@ -23,7 +23,7 @@ public record Handshake(Purpose purpose, int channelIndex, long clusterId, Strin
     static final int MAGIC = 0x464e4351; // "FNCQ"
 
     /** Covers the frames of every purpose. */
-    static final int WIRE_VERSION = 1;
+    static final int WIRE_VERSION = 2;
 
     /** Returns whether both cluster IDs are known and differ. */
     boolean isOfAnotherCluster(long localClusterId) {

@@ -5,6 +5,7 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import com.google.common.collect.ImmutableSet;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.PlacementState;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.Store;
@@ -21,30 +22,26 @@ public final class Membership {
     private static final long HEARTBEAT_INTERVAL = 200 * MILLISECOND;
     private static final long MAX_VIEW_AGE = 1_500 * MILLISECOND;
 
-    // A new broker takes no shards while the gateways connect and subscribe, which keeps a cold JVM busy for about a
-    // second in a large cluster. See journal/scale.md.
-    private static final long STANDBY_QUIET_TIME = 200 * MILLISECOND;
-    private static final long MAX_STANDBY_TIME = 5_000 * MILLISECOND;
-
     private final Context context;
     private final Store store;
     private final Timers.Timer heartbeatTimer;
     private final List<Consumer<MembershipView>> listeners = new ArrayList<>();
     private final Map<Long, Member> membersByIncarnation = new HashMap<>();
-    private final Timers.Timer activationTimer;
+    private final Participation participation;
+    private final LoadBalancer loadBalancer;
     private Member self;
-    private boolean isStandby = true;
-    private long standbyDeadlineNanos;
+    private PlacementState state = PlacementState.getDefaultInstance();
     private MembershipView view = new MembershipView(0, List.of());
-    private Member[] ownersByShard = new Member[0];
+    private Placement placement = Placement.EMPTY;
     private Set<Member> linkTargets = Set.of();
     private long freshUntilNanos;
 
     public Membership(Context context, Store store, Member self) {
         this.context = context;
         this.store = store;
-        this.self = withDraining(self, true);
-        activationTimer = context.timers.create(() -> publishState(false));
+        this.self = Peer.encode(self, true, state);
+        participation = new Participation(context, this);
+        loadBalancer = new LoadBalancer(context, this);
         heartbeatTimer = context.timers.create(this::sendHeartbeat);
         heartbeatTimer.scheduleWithin(0);
         store.setViewListener(this::adoptView);
@@ -69,7 +66,7 @@ public final class Membership {
 
     /** Returns the broker to which placement assigns {@code shard}, or null if the view is empty. */
     public @Nullable Member getOwner(int shard) {
-        return ownersByShard.length == 0 ? null : ownersByShard[shard];
+        return placement.getOwner(shard);
     }
 
     /** Returns the brokers to which a gateway with workers connects: those that have a shard or may be about to. */
@@ -87,34 +84,61 @@ public final class Membership {
         return context.getNanos() < freshUntilNanos;
     }
 
+    /** Returns whether this broker has taken its share of the shards, and is neither stopping nor cut off. */
     public boolean isActive() {
-        return isViewFresh() && isMember(self.incarnation()) && !self.isDraining();
+        Member published = membersByIncarnation.get(self.incarnation());
+        return isViewFresh()
+                && participation.isActive()
+                && published != null
+                && !published.isDraining()
+                && Peer.decode(published).state().getWithheldStepCount() == 0;
     }
 
     public void startDraining() {
-        publishState(true);
+        participation.startStopping();
     }
 
     /** Delays the end of the standby, because a gateway has connected. */
     public void extendStandby() {
-        if (!isStandby || standbyDeadlineNanos == 0) return;
-        activationTimer.cancel();
-        activationTimer.scheduleBy(Math.min(standbyDeadlineNanos, context.getNanos() + STANDBY_QUIET_TIME));
+        participation.extendStandby();
     }
 
     public boolean isDrainingPublished() {
-        return self.isDraining() && self.equals(membersByIncarnation.get(self.incarnation()));
+        Member published = membersByIncarnation.get(self.incarnation());
+        return participation.isStopping() && self.isDraining() && published != null && published.isDraining();
     }
 
-    private void publishState(boolean isDraining) {
-        isStandby = false;
-        activationTimer.cancel();
-        self = withDraining(self, isDraining);
+    /** Adds to the load of a shard that is assigned here. */
+    public void recordRequests(int shard, int requestCount) {
+        loadBalancer.recordRequests(shard, requestCount);
+    }
+
+    Placement getPlacement() {
+        return placement;
+    }
+
+    PlacementState getState() {
+        return state;
+    }
+
+    void publishState(PlacementState newState) {
+        publishMember(self.isDraining(), newState);
+    }
+
+    void publishWithheldSteps(int stepCount) {
+        boolean isDraining = stepCount == Placement.STEP_COUNT;
+        publishMember(
+                isDraining,
+                state.toBuilder()
+                        .setWithheldStepCount(isDraining ? 0 : stepCount)
+                        .build());
+    }
+
+    private void publishMember(boolean isDraining, PlacementState newState) {
+        if (isDraining == self.isDraining() && newState.equals(state)) return;
+        state = newState;
+        self = Peer.encode(self, isDraining, state);
         sendHeartbeat();
-    }
-
-    private static Member withDraining(Member member, boolean isDraining) {
-        return new Member(member.name(), member.incarnation(), member.peerAddress(), member.httpAddress(), isDraining);
     }
 
     private void sendHeartbeat() {
@@ -135,18 +159,15 @@ public final class Membership {
         view = newView;
         membersByIncarnation.clear();
         for (Member member : view.members()) membersByIncarnation.put(member.incarnation(), member);
-        ownersByShard = view.members().isEmpty()
-                ? new Member[0]
-                : Placement.assignShards(view.members(), context.layout.getShardCount());
+        Placement previousPlacement = placement;
+        placement = placement.computeNext(view.members(), context.layout.getShardCount());
+        if (!placement.hasSameOwners(previousPlacement)) loadBalancer.onOwnersChanged();
         linkTargets = ImmutableSet.<Member>builder()
-                .add(ownersByShard)
+                .addAll(placement.listOwners())
                 .addAll(view.members().stream().filter(Member::isDraining).iterator())
                 .build();
-        if (isStandby && standbyDeadlineNanos == 0 && isMember(self.incarnation())) {
-            boolean isColdStart = view.members().stream().allMatch(Member::isDraining);
-            standbyDeadlineNanos = context.getNanos() + (isColdStart ? 1 : MAX_STANDBY_TIME);
-            extendStandby();
-        }
+        if (isMember(self.incarnation()))
+            participation.onRegistered(view.members().stream().allMatch(Member::isDraining));
         for (Consumer<MembershipView> listener : listeners) listener.accept(previousView);
     }
 }

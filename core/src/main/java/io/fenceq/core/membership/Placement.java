@@ -1,53 +1,117 @@
 package io.fenceq.core.membership;
 
-import com.google.common.hash.Hashing;
+import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
-import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Assigns shards to brokers by rendezvous hashing with bounded load. Equal member lists give equal assignments. */
+/**
+ * The owner of each shard. It is immutable and a function of the members alone, so brokers with equal views agree.
+ *
+ * <p>A shard belongs to the target of its latest transfer, or else to the broker that its hash selects. If that broker
+ * withholds the shard's step, the shard is placed as if no joining or stopping broker were there. See
+ * journal/placement.md.
+ */
 final class Placement {
-    private static final double MAX_LOAD_FACTOR = 1.25;
+    /** A broker takes its shards, and hands them over, in up to this many steps. */
+    static final int STEP_COUNT = 16;
 
-    private Placement() {}
+    static final Placement EMPTY = new Placement(List.of(), 0, Map.of());
 
-    /** Returns the owner of each shard. {@code members} is not empty. */
-    static Member[] assignShards(List<Member> members, int shardCount) {
-        List<Member> active =
-                members.stream().filter(member -> !member.isDraining()).toList();
-        List<Member> candidates = active.isEmpty() ? members : active;
-        // The hash is of the name, so a restarted broker gets its shards back.
-        long[] seeds = candidates.stream()
-                .mapToLong(member -> Hashing.farmHashFingerprint64()
-                        .hashString(member.name(), StandardCharsets.UTF_8)
-                        .asLong())
-                .toArray();
-        double meanLoad = (double) shardCount / seeds.length;
-        // Rounded up: if most brokers are full, each moved shard displaces others.
-        int maxLoad = (int) Math.ceil(MAX_LOAD_FACTOR * meanLoad);
-        int[] loads = new int[seeds.length];
-        Member[] owners = new Member[shardCount];
-        for (int shard = 0; shard < shardCount; shard++) {
-            long shardHash = mixBits(shard + 1L);
-            int bestIndex = -1;
-            long bestScore = Long.MIN_VALUE;
-            for (int i = 0; i < seeds.length; i++) {
-                long score = mixBits(seeds[i] ^ shardHash);
-                if (score >= bestScore && loads[i] < maxLoad) {
-                    bestIndex = i;
-                    bestScore = score;
-                }
+    /** The members that may have shards, sorted by name. */
+    final List<Peer> candidates;
+
+    /** The incarnations of the members that have no shards because of broken links. */
+    final Set<Long> excludedIncarnations;
+
+    private final Map<Integer, ShardTransfer> latestTransfersByShard = new HashMap<>();
+    // The hash costs shards times brokers, and most views change only a placement state.
+    private final Map<List<String>, int[]> ownerIndexesByNames = new HashMap<>();
+    private final Member[] ownersByShard;
+
+    private Placement(List<Member> members, int shardCount, Map<List<String>, int[]> knownOwnerIndexes) {
+        List<Peer> peers = members.stream().map(Peer::decode).toList();
+        for (Peer peer : peers) {
+            for (ShardTransfer transfer : peer.state().getTransfersList()) {
+                latestTransfersByShard.merge(
+                        transfer.getShard(), transfer, (a, b) -> b.getViewVersion() > a.getViewVersion() ? b : a);
             }
-            loads[bestIndex]++;
-            owners[shard] = candidates.get(bestIndex);
+        }
+        List<Peer> active = filterUnlessEmpty(peers, peer -> !peer.member().isDraining());
+        Set<Long> excluded = BrokenLinks.selectExcludedPeers(active);
+        excludedIncarnations = excluded;
+        candidates = filterUnlessEmpty(active, peer -> !excluded.contains(peer.getIncarnation()));
+        ownersByShard = new Member[peers.isEmpty() ? 0 : shardCount];
+        if (peers.isEmpty()) return;
+
+        Peer[] owners = assignShards(candidates, knownOwnerIndexes);
+        Peer[] substitutes = assignShards(
+                filterUnlessEmpty(candidates, peer -> peer.state().getWithheldStepCount() == 0), knownOwnerIndexes);
+        for (int shard = 0; shard < shardCount; shard++) {
+            boolean isWithheld = getStep(shard) < owners[shard].state().getWithheldStepCount();
+            ownersByShard[shard] = (isWithheld ? substitutes : owners)[shard].member();
+        }
+    }
+
+    /** Returns the placement of {@code members}. It equals that of any other instance, but may be faster. */
+    Placement computeNext(List<Member> members, int shardCount) {
+        return new Placement(members, shardCount, ownerIndexesByNames);
+    }
+
+    /** Returns null if there are no members. */
+    @Nullable
+    Member getOwner(int shard) {
+        return ownersByShard.length == 0 ? null : ownersByShard[shard];
+    }
+
+    List<Member> listOwners() {
+        return List.of(ownersByShard);
+    }
+
+    boolean hasSameOwners(Placement other) {
+        return ownersByShard.length == other.ownersByShard.length
+                && IntStream.range(0, ownersByShard.length)
+                        .allMatch(shard ->
+                                ownersByShard[shard].incarnation() == other.ownersByShard[shard].incarnation());
+    }
+
+    boolean isSuperseded(ShardTransfer transfer) {
+        return latestTransfersByShard
+                        .getOrDefault(transfer.getShard(), transfer)
+                        .getViewVersion()
+                > transfer.getViewVersion();
+    }
+
+    /** Consecutive shards have different steps, because the partitions of a busy group are consecutive. */
+    private static int getStep(int shard) {
+        return shard % STEP_COUNT;
+    }
+
+    private Peer[] assignShards(List<Peer> peers, Map<List<String>, int[]> knownOwnerIndexes) {
+        List<String> names = peers.stream().map(peer -> peer.member().name()).toList();
+        int[] ownerIndexes = ownerIndexesByNames.computeIfAbsent(names, key -> {
+            int[] known = knownOwnerIndexes.get(key);
+            return known != null ? known : RendezvousHash.assignShards(key, ownersByShard.length);
+        });
+        Map<Long, Peer> peersByNameHash = new HashMap<>();
+        for (Peer peer : peers)
+            peersByNameHash.put(RendezvousHash.hashName(peer.member().name()), peer);
+        Peer[] owners = new Peer[ownersByShard.length];
+        for (int shard = 0; shard < owners.length; shard++) {
+            ShardTransfer transfer = latestTransfersByShard.get(shard);
+            Peer target = transfer == null ? null : peersByNameHash.get(transfer.getTargetNameHash());
+            owners[shard] = target != null ? target : peers.get(ownerIndexes[shard]);
         }
         return owners;
     }
 
-    /** The SplitMix64 finalizer. It runs once per shard and broker, where a Guava hash would allocate. */
-    private static long mixBits(long value) {
-        long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
-        mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
-        return mixed ^ (mixed >>> 31);
+    private static List<Peer> filterUnlessEmpty(List<Peer> peers, Predicate<Peer> predicate) {
+        List<Peer> matches = peers.stream().filter(predicate).toList();
+        return matches.isEmpty() ? peers : matches;
     }
 }

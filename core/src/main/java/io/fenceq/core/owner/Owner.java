@@ -102,7 +102,10 @@ public final class Owner {
         if (shard == null) responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
         else if (request.hasDescribeOwner())
             describeOwner(request.getDescribeOwner().getHistorySeconds(), responder);
-        else shard.handleRequest(request, responder);
+        else {
+            membership.recordRequests(request.getShard(), Math.max(1, request.getQueueIdsCount()));
+            shard.handleRequest(request, responder);
+        }
     }
 
     void addConnection(long incarnation, GatewayConnection connection) {

@@ -4,9 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
+import io.fenceq.core.proto.PlacementState;
+import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +20,7 @@ class PlacementTest {
 
     @Test
     void boundsTheLoadOfEveryBroker() {
-        var loads = HashMultiset.create(Arrays.asList(Placement.assignShards(createMembers(400, -1), SHARD_COUNT)));
+        var loads = HashMultiset.create(Arrays.asList(assignShards(createMembers(400, -1), SHARD_COUNT)));
         assertEquals(400, loads.elementSet().size());
         for (var load : loads.entrySet())
             assertTrue(load.getCount() <= Math.ceil(1.25 * SHARD_COUNT / 400), load.toString());
@@ -23,8 +28,8 @@ class PlacementTest {
 
     @Test
     void movesFewShardsBesidesThoseOfADrainingBroker() {
-        Member[] before = Placement.assignShards(createMembers(400, -1), SHARD_COUNT);
-        Member[] after = Placement.assignShards(createMembers(400, 7), SHARD_COUNT);
+        Member[] before = assignShards(createMembers(400, -1), SHARD_COUNT);
+        Member[] after = assignShards(createMembers(400, 7), SHARD_COUNT);
         long movedCount = IntStream.range(0, SHARD_COUNT)
                 .filter(shard -> !before[shard].equals(after[shard]))
                 .count();
@@ -35,15 +40,81 @@ class PlacementTest {
     @Test
     void movesAProportionalShareWhenEachBrokerHasFewShards() {
         int shardCount = 1024;
-        Member[] before = Placement.assignShards(createMembers(400, -1), shardCount);
+        Member[] before = assignShards(createMembers(400, -1), shardCount);
         long movedCount = 0;
         for (int drainingIndex = 0; drainingIndex < 400; drainingIndex++) {
-            Member[] after = Placement.assignShards(createMembers(400, drainingIndex), shardCount);
+            Member[] after = assignShards(createMembers(400, drainingIndex), shardCount);
             movedCount += IntStream.range(0, shardCount)
                     .filter(shard -> !before[shard].equals(after[shard]))
                     .count();
         }
         assertTrue(movedCount <= 1.4 * shardCount, "movedCount=" + movedCount);
+    }
+
+    @Test
+    void followsTheLatestTransferToAnActiveBroker() {
+        List<Member> members = new ArrayList<>(createMembers(4, 3));
+        Member[] hashed = assignShards(members, 8);
+        setState(
+                members,
+                0,
+                createTransfer(5, 1, 10)
+                        .addAllTransfers(createTransfer(6, 3, 10).getTransfersList()));
+        setState(members, 1, createTransfer(5, 2, 11));
+
+        Member[] owners = assignShards(members, 8);
+        assertEquals("broker-2", owners[5].name());
+        assertEquals(hashed[6].name(), owners[6].name());
+    }
+
+    @Test
+    void excludesTheBrokerThatOthersCannotReach() {
+        List<Member> members = new ArrayList<>(createMembers(5, -1));
+        for (int index : List.of(0, 4))
+            setState(members, index, PlacementState.newBuilder().addUnreachableIncarnations(2));
+        assertEquals(Set.of("broker-0", "broker-1", "broker-3", "broker-4"), listOwnerNames(members));
+    }
+
+    @Test
+    void excludesTheBrokerThatReachesNoOther() {
+        List<Member> members = new ArrayList<>(createMembers(4, -1));
+        setState(members, 1, PlacementState.newBuilder().addAllUnreachableIncarnations(List.of(0L, 2L, 3L)));
+        assertEquals(Set.of("broker-0", "broker-2", "broker-3"), listOwnerNames(members));
+    }
+
+    @Test
+    void keepsHalfOfTheBrokersWhenNoLinkWorks() {
+        List<Member> members = new ArrayList<>(createMembers(4, -1));
+        for (int index = 0; index < 4; index++) {
+            setState(
+                    members, index, PlacementState.newBuilder().addAllUnreachableIncarnations(List.of(0L, 1L, 2L, 3L)));
+        }
+        assertEquals(2, listOwnerNames(members).size());
+    }
+
+    @Test
+    void ignoresAMalformedState() {
+        assertEquals(Set.of("a"), listOwnerNames(List.of(new Member("a", 1, "", "", false, "?"))));
+    }
+
+    private static Set<String> listOwnerNames(List<Member> members) {
+        return Arrays.stream(assignShards(members, 64)).map(Member::name).collect(Collectors.toSet());
+    }
+
+    private static PlacementState.Builder createTransfer(int shard, int targetIndex, long viewVersion) {
+        return PlacementState.newBuilder()
+                .addTransfers(ShardTransfer.newBuilder()
+                        .setShard(shard)
+                        .setTargetNameHash(RendezvousHash.hashName("broker-" + targetIndex))
+                        .setViewVersion(viewVersion));
+    }
+
+    private static void setState(List<Member> members, int index, PlacementState.Builder state) {
+        members.set(index, Peer.encode(members.get(index), false, state.build()));
+    }
+
+    private static Member[] assignShards(List<Member> members, int shardCount) {
+        return Placement.EMPTY.computeNext(members, shardCount).listOwners().toArray(Member[]::new);
     }
 
     private static List<Member> createMembers(int count, int drainingIndex) {

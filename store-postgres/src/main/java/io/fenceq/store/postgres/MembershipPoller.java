@@ -27,9 +27,9 @@ final class MembershipPoller {
     private static final long SILENCE_TIMEOUT_MICROS = 1_500_000;
 
     private static final String UPDATE_MEMBERSHIP =
-            "SELECT fenceq.update_membership(?::text, ?::bigint, ?::text, ?::text, ?::boolean, ?, ?, ?, ?, ?)";
+            "SELECT fenceq.update_membership(?::text, ?::bigint, ?::text, ?::text, ?::boolean, ?::text, ?, ?, ?, ?, ?)";
     private static final String READ_CHANGED_VIEW = """
-            SELECT view_version, name, incarnation, peer_address, http_address, is_draining
+            SELECT view_version, name, incarnation, peer_address, http_address, is_draining, placement_state
             FROM fenceq.membership LEFT JOIN fenceq.members ON true WHERE view_version > ?""";
 
     private record Heartbeat(Member member, Consumer<MembershipView> callback) {}
@@ -93,6 +93,7 @@ final class MembershipPoller {
                 values.peerAddress(),
                 values.httpAddress(),
                 values.isDraining(),
+                values.placementState(),
                 sessionKey,
                 view.version(),
                 sweepDeadlineMicros,
@@ -110,7 +111,12 @@ final class MembershipPoller {
                     version[0] = row.getLong(1);
                     if (row.getString(2) == null) return;
                     members.add(new Member(
-                            row.getString(2), row.getLong(3), row.getString(4), row.getString(5), row.getBoolean(6)));
+                            row.getString(2),
+                            row.getLong(3),
+                            row.getString(4),
+                            row.getString(5),
+                            row.getBoolean(6),
+                            row.getString(7)));
                 },
                 view.version());
         if (version[0] == view.version()) return false;

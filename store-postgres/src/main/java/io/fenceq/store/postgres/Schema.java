@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Creates, migrates and checks the schema {@code fenceq}. */
 final class Schema {
     /** The number of the last migration-N.sql. */
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     /** The SQLSTATE of a database that fenceq refuses to use. fenceq.check_durability raises it too. */
     private static final String REFUSED_STATE = "FQ001";

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Throwables;
+import com.google.common.io.Resources;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.Mutations;
@@ -117,6 +118,26 @@ class PostgresStoreTest {
             statement.execute("COMMIT");
             stores.add(new BlockingStore(pending.get(), storeThread));
         }
+    }
+
+    @Test
+    void migratesSchemaOfFirstRelease() throws Exception {
+        executeSql("CREATE SCHEMA fenceq;"
+                + "CREATE TABLE fenceq.migrations (version int PRIMARY KEY, applied_at timestamptz DEFAULT now());"
+                + Resources.toString(Resources.getResource(Schema.class, "migration-1.sql"), UTF_8)
+                + """
+                INSERT INTO fenceq.migrations VALUES (1);
+                INSERT INTO fenceq.cluster VALUES (5, 1);
+                INSERT INTO fenceq.leases VALUES (0, 1, 1, 7, 'a', 1, 1, 0);
+                INSERT INTO fenceq.checkpoints VALUES (0, 1, 0);
+                INSERT INTO fenceq.rows VALUES (0, NULL, '\\x01', 'stored');
+                INSERT INTO fenceq.members VALUES ('a', 1, '', '', false, 1, 0);""");
+
+        BlockingStore store = connect();
+        assertEquals("stored", readValue(store, 1));
+        Member member = createMember("a");
+        assertEquals(
+                List.of(member), store.sendHeartbeatsUntil(member, view -> true).members());
     }
 
     @Test

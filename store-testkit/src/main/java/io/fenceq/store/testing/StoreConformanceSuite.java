@@ -240,6 +240,11 @@ public abstract class StoreConformanceSuite {
         MembershipView after = store.sendHeartbeatsUntil(draining, view -> true);
         assertTrue(after.members().contains(draining) && !after.members().contains(first), after.toString());
         assertTrue(0 < before.version() && before.version() < after.version());
+
+        String state = "A".repeat(Member.MAX_PLACEMENT_STATE_CHARS);
+        Member withState = new Member("list-a", 2, draining.peerAddress(), draining.httpAddress(), true, state);
+        MembershipView last = store.sendHeartbeatsUntil(withState, view -> true);
+        assertTrue(last.members().contains(withState) && after.version() < last.version(), last.toString());
     }
 
     @Test

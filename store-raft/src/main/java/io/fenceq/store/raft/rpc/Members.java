@@ -18,7 +18,8 @@ public final class Members {
     /** The digest of a set of members is the sum of their digests, so one change updates it in constant time. */
     public static long computeDigest(Member member) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
-        for (String text : List.of(member.name(), member.peerAddress(), member.httpAddress())) {
+        for (String text :
+                List.of(member.name(), member.peerAddress(), member.httpAddress(), member.placementState())) {
             hasher.putInt(text.length()).putString(text, UTF_8);
         }
         return hasher.putLong(member.incarnation())
@@ -30,18 +31,25 @@ public final class Members {
     static ByteBuf writeMember(ByteBuf output, Member member) {
         Frames.writeString(output, member.name()).writeLong(member.incarnation());
         Frames.writeString(output, member.peerAddress());
-        return Frames.writeString(output, member.httpAddress()).writeBoolean(member.isDraining());
+        Frames.writeString(output, member.httpAddress()).writeBoolean(member.isDraining());
+        return Frames.writeString(output, member.placementState());
     }
 
     static Member readMember(ByteBuf input) {
-        return new Member(readField(input), input.readLong(), readField(input), readField(input), input.readBoolean());
+        return new Member(
+                readField(input, MAX_FIELD_CHARS),
+                input.readLong(),
+                readField(input, MAX_FIELD_CHARS),
+                readField(input, MAX_FIELD_CHARS),
+                input.readBoolean(),
+                readField(input, Member.MAX_PLACEMENT_STATE_CHARS));
     }
 
-    private static String readField(ByteBuf input) {
+    private static String readField(ByteBuf input, int maxChars) {
         String text = Frames.readString(input);
-        if (text.length() > MAX_FIELD_CHARS || text.chars().anyMatch(Character::isISOControl)) {
-            throw new IllegalArgumentException("a member's name and addresses must have at most " + MAX_FIELD_CHARS
-                    + " characters and no control characters");
+        if (text.length() > maxChars || text.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException(
+                    "this field of a member must have at most " + maxChars + " characters and no control characters");
         }
         return text;
     }

@@ -1,0 +1,142 @@
+package io.fenceq.core.membership;
+
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.PlacementState;
+import io.fenceq.core.proto.ShardTransfer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes this broker's load, and transfers busy shards to a less loaded broker. The broker with the k-th highest
+ * load transfers only to the one with the k-th lowest, so that no two choose the same. See journal/placement.md.
+ */
+final class LoadBalancer {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadBalancer.class);
+
+    private static final long PERIOD = SECOND;
+
+    /** After shards have moved, the first period is partial, and the second tells the other brokers. */
+    private static final int IMBALANCED_PERIODS_BEFORE_TRANSFER = 3;
+
+    /** In units of {@code BrokerOptions.loadResolution}. A broker with less load keeps its shards. */
+    private static final int MIN_TRANSFERRING_LOAD = 10;
+
+    private static final double MAX_LOAD_FACTOR = 1.08;
+
+    /** The relative error of a published load. */
+    private static final double LOAD_TOLERANCE = 0.03;
+
+    private static final int MAX_TRANSFERS = 32;
+
+    private final Context context;
+    private final Membership membership;
+    private final Timers.Timer periodTimer;
+    private final long[] requestCountsByShard;
+    private long periodStartNanos;
+    private int imbalancedPeriodCount;
+
+    LoadBalancer(Context context, Membership membership) {
+        this.context = context;
+        this.membership = membership;
+        requestCountsByShard = new long[context.layout.getShardCount()];
+        periodTimer = context.timers.create(this::endPeriod);
+        periodTimer.scheduleWithin(PERIOD);
+    }
+
+    void recordRequests(int shard, int requestCount) {
+        requestCountsByShard[shard] += requestCount;
+    }
+
+    void onOwnersChanged() {
+        imbalancedPeriodCount = 0;
+    }
+
+    private void endPeriod() {
+        long elapsedNanos = context.getNanos() - periodStartNanos;
+        periodStartNanos += elapsedNanos;
+        periodTimer.scheduleWithin(PERIOD);
+        long[] loadsByShard = Arrays.stream(requestCountsByShard)
+                .map(requestCount -> requestCount * SECOND / elapsedNanos)
+                .toArray();
+        Arrays.fill(requestCountsByShard, 0);
+        long load = Arrays.stream(loadsByShard).sum();
+
+        PlacementState.Builder state = membership.getState().toBuilder();
+        int resolution = context.options.loadResolution();
+        if (2 * load < resolution) state.setLoad(0);
+        else if (Math.abs(load - state.getLoad()) > Math.max(resolution, LOAD_TOLERANCE * load)) {
+            state.setLoad((int) load);
+        }
+
+        List<ShardTransfer> newTransfers = membership.isActive() ? planTransfers(loadsByShard, load) : List.of();
+        imbalancedPeriodCount = newTransfers.isEmpty() ? 0 : imbalancedPeriodCount + 1;
+        if (imbalancedPeriodCount == IMBALANCED_PERIODS_BEFORE_TRANSFER) {
+            imbalancedPeriodCount = 0;
+            addTransfers(state, newTransfers);
+            LOG.info("Transferring {} shards at a load of {} requests/s", newTransfers.size(), load);
+        }
+        membership.publishState(state.build());
+    }
+
+    private List<ShardTransfer> planTransfers(long[] loadsByShard, long load) {
+        int resolution = context.options.loadResolution();
+        if (load < (long) MIN_TRANSFERRING_LOAD * resolution) return List.of();
+        List<Peer> ranking = membership.getPlacement().candidates.stream()
+                .sorted(Comparator.comparingInt(peer -> -peer.state().getLoad()))
+                .toList();
+        double meanLoad = ranking.stream()
+                .mapToInt(peer -> peer.state().getLoad())
+                .average()
+                .orElseThrow();
+        int rank = ranking.stream().map(Peer::getIncarnation).toList().indexOf(membership.getIncarnation());
+        if (load <= MAX_LOAD_FACTOR * meanLoad || rank < 0 || rank >= ranking.size() / 2) return List.of();
+        Peer target = ranking.get(ranking.size() - 1 - rank);
+        if (target.state().getWithheldStepCount() > 0) return List.of();
+
+        // The target's true load may be this high. Counting on less could pass a shard back and forth forever.
+        long targetLoad = (long) ((1 + LOAD_TOLERANCE) * target.state().getLoad()) + resolution;
+        List<Integer> shards = IntStream.range(0, loadsByShard.length)
+                .filter(shard -> loadsByShard[shard] > resolution && membership.isAssignedHere(shard))
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<ShardTransfer> transfers = new ArrayList<>();
+        long remainingLoad = load;
+        while (!shards.isEmpty()
+                && transfers.size() < MAX_TRANSFERS
+                && remainingLoad > (1 + LOAD_TOLERANCE) * meanLoad
+                && targetLoad < meanLoad) {
+            long gap = remainingLoad - targetLoad;
+            Integer shard = shards.stream()
+                    .min(Comparator.comparingLong(candidate -> Math.abs(gap - 2 * loadsByShard[candidate])))
+                    .orElseThrow();
+            if (loadsByShard[shard] + resolution >= gap) break;
+            shards.remove(shard);
+            remainingLoad -= loadsByShard[shard];
+            targetLoad += loadsByShard[shard];
+            transfers.add(ShardTransfer.newBuilder()
+                    .setShard(shard)
+                    .setTargetNameHash(RendezvousHash.hashName(target.member().name()))
+                    .setViewVersion(membership.getView().version())
+                    .build());
+        }
+        return transfers;
+    }
+
+    /** Beyond {@link #MAX_TRANSFERS}, the shards of the oldest return to the owners that their hashes select. */
+    private void addTransfers(PlacementState.Builder state, List<ShardTransfer> newTransfers) {
+        List<ShardTransfer> transfers = new ArrayList<>(state.getTransfersList());
+        transfers.removeIf(membership.getPlacement()::isSuperseded);
+        transfers.addAll(newTransfers);
+        state.clearTransfers()
+                .addAllTransfers(transfers.subList(Math.max(0, transfers.size() - MAX_TRANSFERS), transfers.size()));
+    }
+}

@@ -1,0 +1,95 @@
+package io.fenceq.core.membership;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+
+/**
+ * How much of its share of the shards this broker takes. In a busy cluster it takes them, and hands them over, in steps:
+ * a shard stalls for as long as all shards that move with it take to load. See journal/placement.md.
+ */
+final class Participation {
+    // A new broker takes no shards while the gateways connect and subscribe, which keeps a cold JVM busy for about a
+    // second in a large cluster. See journal/scale.md.
+    private static final long STANDBY_QUIET_TIME = 200 * MILLISECOND;
+    private static final long MAX_STANDBY_TIME = 5_000 * MILLISECOND;
+
+    /** Longer than at a stop, because the new broker's compiler has to keep up with its load. */
+    private static final long JOIN_STEP_INTERVAL = 300 * MILLISECOND;
+
+    private static final long STOP_STEP_INTERVAL = 100 * MILLISECOND;
+
+    /** About this share of all shards moves at once, so a broker of a large cluster needs only one step. */
+    private static final int SHARD_SHARES_PER_STEP = 64;
+
+    private enum Phase {
+        UNREGISTERED,
+        STANDBY,
+        JOINING,
+        ACTIVE,
+        STOPPING
+    }
+
+    private final Context context;
+    private final Membership membership;
+    private final Timers.Timer stepTimer;
+    private Phase phase = Phase.UNREGISTERED;
+    private long standbyDeadlineNanos;
+    private int withheldStepCount = Placement.STEP_COUNT;
+
+    Participation(Context context, Membership membership) {
+        this.context = context;
+        this.membership = membership;
+        stepTimer = context.timers.create(this::takeStep);
+    }
+
+    boolean isActive() {
+        return phase == Phase.ACTIVE;
+    }
+
+    boolean isStopping() {
+        return phase == Phase.STOPPING;
+    }
+
+    /** Called with each view that includes this broker. */
+    void onRegistered(boolean isColdStart) {
+        if (phase != Phase.UNREGISTERED) return;
+        phase = Phase.STANDBY;
+        standbyDeadlineNanos = context.getNanos() + (isColdStart ? 1 : MAX_STANDBY_TIME);
+        extendStandby();
+    }
+
+    void extendStandby() {
+        if (phase != Phase.STANDBY) return;
+        stepTimer.cancel();
+        stepTimer.scheduleBy(Math.min(standbyDeadlineNanos, context.getNanos() + STANDBY_QUIET_TIME));
+    }
+
+    void startStopping() {
+        phase = Phase.STOPPING;
+        stepTimer.cancel();
+        takeStep();
+    }
+
+    private void takeStep() {
+        int stepCount = computeStepsPerInterval();
+        if (phase == Phase.STOPPING) {
+            withheldStepCount = Math.min(Placement.STEP_COUNT, withheldStepCount + stepCount);
+            if (withheldStepCount < Placement.STEP_COUNT) stepTimer.scheduleWithin(STOP_STEP_INTERVAL);
+        } else {
+            withheldStepCount = Math.max(0, withheldStepCount - stepCount);
+            phase = withheldStepCount == 0 ? Phase.ACTIVE : Phase.JOINING;
+            if (withheldStepCount > 0) stepTimer.scheduleWithin(JOIN_STEP_INTERVAL);
+        }
+        membership.publishWithheldSteps(withheldStepCount);
+    }
+
+    private int computeStepsPerInterval() {
+        var candidates = membership.getPlacement().candidates;
+        boolean isBusy = candidates.stream().anyMatch(peer -> peer.state().getLoad() > 0);
+        return isBusy
+                ? Math.max(1, Placement.STEP_COUNT * candidates.size() / SHARD_SHARES_PER_STEP)
+                : Placement.STEP_COUNT;
+    }
+}

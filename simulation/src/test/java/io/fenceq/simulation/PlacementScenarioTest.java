@@ -1,0 +1,115 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Placement under load. Shard i holds the only partition of queue "load-i". */
+class PlacementScenarioTest {
+    private static final int SHARD_COUNT = 96;
+    private static final int TICK_MILLIS = 10;
+
+    private final Scenario scenario = new Scenario(3, SHARD_COUNT);
+
+    PlacementScenarioTest() {
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            Request.Builder request = Request.newBuilder();
+            request.getCreateQueueBuilder()
+                    .setQueue("load-" + shard)
+                    .setOrderingGroup("load-" + shard)
+                    .setPartitionCount(1);
+            assertTrue(scenario.call(scenario.getOwner(), request).hasCreateQueue());
+        }
+    }
+
+    @Test
+    void spreadsTheHotShardsOfOneBrokerAndThenMovesNone() {
+        List<Integer> hotShards = listShards("broker-0").subList(0, 6);
+
+        applyLoad(hotShards, 12_000);
+        Multiset<String> owners = HashMultiset.create();
+        hotShards.forEach(shard -> owners.add(getOwnerName(shard)));
+        assertEquals(
+                List.of(2, 2, 2),
+                owners.entrySet().stream().map(Multiset.Entry::getCount).toList());
+
+        List<Long> tenures = listTenureEpochs();
+        applyLoad(hotShards, 8_000);
+        assertEquals(tenures, listTenureEpochs());
+    }
+
+    @Test
+    void leavesAShardInPlaceThatWouldOverloadAnyBroker() {
+        List<Long> tenures = listTenureEpochs();
+        int shard = listShards("broker-0").get(0);
+        applyLoad(List.of(shard, shard, shard, shard, shard, shard), 8_000);
+        assertEquals(tenures, listTenureEpochs());
+    }
+
+    @Test
+    void movesShardsInStepsAtAStopAndAJoinUnderLoad() {
+        List<Integer> hotShards = listShards("broker-1").subList(0, 1);
+        List<Integer> shards = listShards("broker-0");
+        applyLoad(hotShards, 2_500);
+
+        SimulatedBroker stopping = scenario.cluster.getBroker("broker-0");
+        stopping.stopGracefully();
+        assertTrue(findLargestStep(hotShards, 0) <= SHARD_COUNT / 16);
+        scenario.runUntil(() -> !stopping.getNode().isAlive());
+
+        scenario.cluster.startBroker("broker-0");
+        assertTrue(findLargestStep(hotShards, shards.size()) <= SHARD_COUNT / 16);
+        assertEquals(shards, listShards("broker-0"));
+    }
+
+    /** Returns the most shards that broker-0 gains or loses in one tick, until it has {@code finalCount}. */
+    private int findLargestStep(List<Integer> hotShards, int finalCount) {
+        List<Integer> steps = new ArrayList<>();
+        for (int count = listShards("broker-0").size(); count != finalCount; ) {
+            assertTrue(steps.size() < 1_000, "timeout");
+            applyLoad(hotShards, TICK_MILLIS);
+            int newCount = listShards("broker-0").size();
+            steps.add(Math.abs(newCount - count));
+            count = newCount;
+        }
+        return steps.stream().max(Integer::compare).orElseThrow();
+    }
+
+    /** Sends 100 requests/s per element of {@code shards}. */
+    private void applyLoad(List<Integer> shards, int millis) {
+        for (int tick = 0; tick < millis / TICK_MILLIS; tick++) {
+            for (int shard : shards) {
+                Request.Builder request = Request.newBuilder();
+                request.getGetTaskBuilder().setQueue("load-" + shard).setTaskKey("absent");
+                var unused = scenario.submit(scenario.cluster.getBroker("broker-2"), request);
+            }
+            scenario.scheduler.runFor(TICK_MILLIS * MILLI);
+        }
+    }
+
+    private String getOwnerName(int shard) {
+        return scenario.store.getState().getLease(shard).ownerName();
+    }
+
+    private List<Integer> listShards(String brokerName) {
+        return IntStream.range(0, SHARD_COUNT)
+                .filter(shard -> getOwnerName(shard).equals(brokerName))
+                .boxed()
+                .toList();
+    }
+
+    private List<Long> listTenureEpochs() {
+        return IntStream.range(0, SHARD_COUNT)
+                .mapToObj(shard -> scenario.store.getState().getLease(shard).tenureEpoch())
+                .toList();
+    }
+}

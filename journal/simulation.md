@@ -31,9 +31,10 @@ A commit can contain several transitions of one task, so the checkers compare st
 The tests of bugs 2, 4 and 5 were run with their fixes reverted, and failed. No seed has broken the lease protocol.
 
 Five failures were the checkers' own. They identified a task by queue name, partition and ID, but a queue that is created
-again may use another shard, which has its own IDs. They now use the shard. The SDK's `AttemptId` has the same ambiguity:
-a worker that still awaits the outcome of the old queue's attempt would ignore the new one, which then waits for its lease.
-That is not fixed, and no seed has shown it.
+again may use another shard, which has its own IDs. They now use the shard. The SDKs had the same ambiguity: a
+worker that still held the old queue's attempt ignored the new one, which then waited for its lease. No seed showed it;
+`runsTaskOfRecreatedQueueThatRepeatsTheIdOfARunningAttempt` does. Hand-outs and notices now carry the queue ID. Using the receipt
+as the identity was rejected, because it changes with each takeover and is opaque to clients.
 
 ## Planted defects
 

@@ -35,7 +35,9 @@ export class Attempt {
 
   constructor(
     private readonly session: WorkerSession,
-    readonly id: string,
+    /** The key in the session's map of attempts. */
+    public key: string,
+    readonly queueId: number,
     private receipt: string,
   ) {}
 
@@ -130,7 +132,7 @@ export class Attempt {
     }
     // The message may quote the payload, so it goes only to the task's history.
     const type = cause instanceof Error ? cause.name : typeof cause;
-    this.session.warn(`The handler of ${this.id} threw ${type}`);
+    this.session.warn(`The handler of ${this.key} threw ${type}`);
     const message = cause instanceof Error ? cause.message : typeof cause === "string" ? cause : "not an Error";
     return { error: `${type}: ${message}`.slice(0, MAX_ERROR_LENGTH), permanent: false };
   }
@@ -227,7 +229,7 @@ export class Attempt {
   private handleRejection(problem: Problem): void {
     this.currentCall = undefined;
     if (this.state !== "CONFIRMING") {
-      this.session.warn(`The lease of ${this.id} is lost: ${problem.code}: ${problem.detail}`);
+      this.session.warn(`The lease of ${this.key} is lost: ${problem.code}: ${problem.detail}`);
     }
     if (this.state === "RUNNING") {
       this.isSuperseded = true;

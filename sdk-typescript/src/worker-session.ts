@@ -27,7 +27,7 @@ export class WorkerSession implements StreamObserver {
   readonly retryPolicy = new RetryPolicy();
   readonly warn: (message: string) => void;
   private subscription: Subscription;
-  private readonly attemptsById = new Map<string, Attempt>();
+  private readonly attemptsByKey = new Map<string, Attempt>();
   private readonly slotQueue: Attempt[] = [];
   private runningCount = 0;
   private reportingCount = 0;
@@ -62,7 +62,7 @@ export class WorkerSession implements StreamObserver {
     if (this.isStopping) return;
     this.isStopping = true;
     schedule(this.settings.shutdownTimeoutMillis, () => this.terminate());
-    for (const attempt of this.attemptsById.values()) if (attempt.state === "CONFIRMING") attempt.release();
+    for (const attempt of this.attemptsByKey.values()) if (attempt.state === "CONFIRMING") attempt.release();
     this.startHandlers();
     this.connection.scheduleFlush();
     this.terminateIfIdle();
@@ -74,7 +74,7 @@ export class WorkerSession implements StreamObserver {
     this.isStopping = true;
     this.connection.close();
     clearTimeout(this.timer);
-    for (const attempt of this.attemptsById.values()) attempt.abandon();
+    for (const attempt of this.attemptsByKey.values()) attempt.abandon();
     this.listener.onTerminated(refusal);
   }
 
@@ -85,7 +85,7 @@ export class WorkerSession implements StreamObserver {
     if (attempt.state === "RUNNING") this.runningCount++;
     if (attempt.state === "REPORTING") this.reportingCount++;
     if (attempt.state !== "FINISHED") return;
-    this.attemptsById.delete(attempt.id);
+    this.attemptsByKey.delete(attempt.key);
     if (this.countGrantableCredits() > 0) this.connection.scheduleFlush();
     this.terminateIfIdle();
   }
@@ -170,7 +170,7 @@ export class WorkerSession implements StreamObserver {
   }
 
   private terminateIfIdle(): void {
-    if (!this.isStopping || this.mayReceivePush() || this.attemptsById.size > 0) return;
+    if (!this.isStopping || this.mayReceivePush() || this.attemptsByKey.size > 0) return;
     if (getTimeMillis() >= this.recoveryEndMillis) this.terminate();
   }
 
@@ -182,7 +182,7 @@ export class WorkerSession implements StreamObserver {
     this.timerMillis = Infinity;
     const nowMillis = getTimeMillis();
     let nextMillis = Infinity;
-    for (const attempt of this.attemptsById.values()) {
+    for (const attempt of this.attemptsByKey.values()) {
       attempt.runTimer(nowMillis);
       nextMillis = Math.min(nextMillis, attempt.getTimerMillis());
     }
@@ -190,21 +190,30 @@ export class WorkerSession implements StreamObserver {
   }
 
   private countAttemptCapacity(): number {
-    return 2 * this.settings.concurrency + MAX_EXTRA_ATTEMPTS - this.attemptsById.size;
+    return 2 * this.settings.concurrency + MAX_EXTRA_ATTEMPTS - this.attemptsByKey.size;
   }
 
   /** A claimed attempt used no credit but counts against the slots, so it is repaid by a credit withheld. */
   private countGrantableCredits(): number {
-    const freeSlots = this.settings.concurrency - (this.attemptsById.size - this.reportingCount);
+    const freeSlots = this.settings.concurrency - (this.attemptsByKey.size - this.reportingCount);
     return this.isStopping ? 0 : Math.min(freeSlots, this.countAttemptCapacity()) - this.unusedCredits;
   }
 
-  /** Returns undefined if the worker already holds the attempt. */
+  /**
+   * Returns undefined if the worker holds the attempt already, or if its queue was deleted. Keys omit the queue ID,
+   * because during an upgrade from version 0.1.0 one attempt can arrive both with and without it.
+   */
   private addAttempt(lease: LeaseNotice): Attempt | undefined {
-    const id = `${lease.queue}/${lease.partition}/${lease.taskId}/${lease.attempt}`;
-    if (this.attemptsById.has(id)) return undefined;
-    const attempt = new Attempt(this, id, lease.receipt);
-    this.attemptsById.set(id, attempt);
+    const key = `${lease.queue}/${lease.partition}/${lease.taskId}/${lease.attempt}`;
+    const held = this.attemptsByKey.get(key);
+    if (held) {
+      if (held.queueId === 0 || lease.queueId <= held.queueId) return undefined;
+      // The held attempt belongs to a deleted queue. It keeps its slot until it ends.
+      held.key = `${key}/${held.queueId}`;
+      this.attemptsByKey.set(held.key, held);
+    }
+    const attempt = new Attempt(this, key, lease.queueId, lease.receipt);
+    this.attemptsByKey.set(key, attempt);
     return attempt;
   }
 

@@ -63,6 +63,7 @@ class HttpApiTest {
         ObjectNode leased = (ObjectNode) leaseTask("char*");
         String receipt = "{'receipt':" + leased.remove("receipt") + "}";
         assertTrue(leased.remove("enqueuedAt").isNumber());
+        assertTrue(Long.parseLong(leased.remove("queueId").textValue()) > 0);
         assertEquals(
                 parseJson("{'queue':'charges','taskId':'" + taskId + "','taskKey':'charge-81','partition':0,"
                         + "'orderingKey':'account-7','payload':'12 €','headers':{'trace':'a'},'attempt':1,"

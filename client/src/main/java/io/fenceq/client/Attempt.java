@@ -40,6 +40,9 @@ final class Attempt {
 
     final AttemptId id;
 
+    /** The key in the session's map of attempts. */
+    AttemptId key;
+
     private final WorkerSession session;
     private State state = State.CONFIRMING;
     private String receipt;
@@ -65,6 +68,7 @@ final class Attempt {
     Attempt(WorkerSession session, AttemptId id, String receipt) {
         this.session = session;
         this.id = id;
+        this.key = id.withoutQueueId();
         this.receipt = receipt;
     }
 

@@ -47,7 +47,7 @@ public final class WorkerSession {
 
     private final AsyncTaskHandler handler;
     private final Subscription.Builder subscription;
-    private final Map<AttemptId, Attempt> attemptsById = new LinkedHashMap<>();
+    private final Map<AttemptId, Attempt> attemptsByKey = new LinkedHashMap<>();
     private final ArrayDeque<Attempt> slotQueue = new ArrayDeque<>();
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -104,7 +104,7 @@ public final class WorkerSession {
         if (isStopping) return;
         isStopping = true;
         environment.schedule(options.getShutdownTimeout().toMillis(), this::abort);
-        for (Attempt attempt : List.copyOf(attemptsById.values())) {
+        for (Attempt attempt : List.copyOf(attemptsByKey.values())) {
             if (attempt.getState() == Attempt.State.CONFIRMING) attempt.release();
         }
         startHandlers();
@@ -120,7 +120,7 @@ public final class WorkerSession {
     private void terminateIfIdle() {
         if (isStopping
                 && !mayReceivePush()
-                && attemptsById.isEmpty()
+                && attemptsByKey.isEmpty()
                 && environment.getTimeMillis() >= recoveryEndMillis) terminate(null);
     }
 
@@ -133,7 +133,7 @@ public final class WorkerSession {
         isTerminated = true;
         isStopping = true;
         connection.close();
-        List.copyOf(attemptsById.values()).forEach(Attempt::abandon);
+        List.copyOf(attemptsByKey.values()).forEach(Attempt::abandon);
         if (failure == null) {
             firstConnection.cancel(false);
             termination.complete(null);
@@ -152,7 +152,7 @@ public final class WorkerSession {
             case RUNNING -> runningCount++;
             case REPORTING -> reportingCount++;
             case FINISHED -> {
-                attemptsById.remove(attempt.id);
+                attemptsByKey.remove(attempt.key);
                 if (countGrantableCredits() > 0) connection.scheduleFlush();
                 terminateIfIdle();
             }
@@ -190,7 +190,7 @@ public final class WorkerSession {
         timerMillis = Long.MAX_VALUE;
         long nowMillis = environment.getTimeMillis();
         long nextMillis = Long.MAX_VALUE;
-        for (Attempt attempt : List.copyOf(attemptsById.values())) {
+        for (Attempt attempt : List.copyOf(attemptsByKey.values())) {
             attempt.runTimer(nowMillis);
             nextMillis = Math.min(nextMillis, attempt.getTimerMillis());
         }
@@ -198,20 +198,35 @@ public final class WorkerSession {
     }
 
     private int countAttemptCapacity() {
-        return 2 * options.getConcurrency() + MAX_EXTRA_ATTEMPTS - attemptsById.size();
+        return 2 * options.getConcurrency() + MAX_EXTRA_ATTEMPTS - attemptsByKey.size();
     }
 
     /** A claimed attempt used no credit but counts against the slots, so it is repaid by a credit withheld. */
     private int countGrantableCredits() {
-        int freeSlots = options.getConcurrency() - (attemptsById.size() - reportingCount);
+        int freeSlots = options.getConcurrency() - (attemptsByKey.size() - reportingCount);
         return isStopping ? 0 : Math.min(freeSlots, countAttemptCapacity()) - unusedCredits;
+    }
+
+    /**
+     * Returns false if the worker holds the attempt already, or if its queue was deleted. Keys omit the queue ID, because
+     * during an upgrade from version 0.1.0 one attempt can arrive both with and without it.
+     */
+    private boolean addAttempt(Attempt attempt) {
+        Attempt held = attemptsByKey.putIfAbsent(attempt.key, attempt);
+        if (held == null) return true;
+        if (held.id.queueId() == 0 || attempt.id.queueId() <= held.id.queueId()) return false;
+        // The held attempt belongs to a deleted queue. It keeps its slot until it ends.
+        held.key = held.id;
+        attemptsByKey.put(held.key, held);
+        attemptsByKey.put(attempt.key, attempt);
+        return true;
     }
 
     private void acceptPush(LeasedTask task) {
         unusedCredits--;
         options.getListener().onHandOut(task, false);
         var attempt = new Attempt(this, AttemptId.of(task), task.getReceipt());
-        if (attemptsById.putIfAbsent(attempt.id, attempt) == null) {
+        if (addAttempt(attempt)) {
             attempt.acceptPush(task);
         } else {
             connection.scheduleFlush(); // A claim overtook the push. Return the credit.
@@ -220,7 +235,7 @@ public final class WorkerSession {
 
     private void acceptNotice(LeaseNotice notice) {
         var attempt = new Attempt(this, AttemptId.of(notice), notice.getReceipt());
-        if (countAttemptCapacity() <= 0 || attemptsById.putIfAbsent(attempt.id, attempt) != null) return;
+        if (countAttemptCapacity() <= 0 || !addAttempt(attempt)) return;
         if (isStopping) {
             attempt.release();
         } else {

@@ -300,6 +300,35 @@ class WorkerSessionTest {
     }
 
     @Test
+    void runsAttemptOfRecreatedQueueWhileOutcomeOfEqualIdIsUnconfirmed() {
+        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(1).setQueueId(7)));
+        finishHandler(0);
+        Request oldCompletion = getStream().takeRequest();
+        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(1).setQueueId(8)));
+        getStream().accept(oldCompletion);
+        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(1).setQueueId(8)));
+        finishHandler(1);
+
+        assertEquals(
+                List.of(7L, 8L),
+                calls.stream().map(call -> call.task().attemptId().queueId()).toList());
+    }
+
+    @Test
+    void recognizesAttemptThatArrivesWithAndWithoutQueueId() {
+        push(1);
+        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(1).setQueueId(7)));
+        finishHandler(0);
+        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(2).setQueueId(7)));
+        push(2);
+        finishHandler(1);
+
+        assertEquals(
+                List.of(1L, 2L),
+                calls.stream().map(call -> call.task().taskId()).toList());
+    }
+
+    @Test
     void shutdownAbortsAfterItsTimeout() {
         push(1);
         session.shutdown();

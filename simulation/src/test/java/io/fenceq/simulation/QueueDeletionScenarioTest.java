@@ -6,13 +6,20 @@ import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.client.Task;
+import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetTaskRequest;
+import io.fenceq.protocol.v1.RepairAction;
+import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.cluster.SimulatedBroker;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Races between the deletion of a queue and gateways that still know it. */
@@ -40,6 +47,38 @@ class QueueDeletionScenarioTest {
 
         assertEquals(
                 ErrorCode.OUTCOME_UNKNOWN, scenario.await(enqueue).getProblem().getCode());
+    }
+
+    @Test
+    void runsTaskOfRecreatedQueueThatRepeatsTheIdOfARunningAttempt() {
+        var twoShards = new Scenario(1, 2);
+        SimulatedBroker broker = twoShards.getOwner();
+        assertTrue(twoShards.call(broker, deletion).hasDeleteQueue());
+        List<Task> tasks = new ArrayList<>();
+        twoShards.startWorker("worker", broker, WorkerOptions.getDefaults().withConcurrency(2), task -> {
+            tasks.add(task);
+            return new CompletableFuture<Void>();
+        });
+        twoShards.createQueue(broker, 1);
+        long firstTaskId = twoShards.enqueueTask("account", "charge").getTaskId();
+        twoShards.runUntil(() -> tasks.size() == 1);
+        var cancellation = RepairTaskRequest.newBuilder()
+                .setQueue(QUEUE)
+                .setTaskKey("charge")
+                .setOrderingKey("account")
+                .setAction(RepairAction.CANCEL)
+                .setSuccessors(SuccessorAction.RELEASE_SUCCESSORS)
+                .setAllowLeased(true);
+        assertTrue(twoShards
+                .call(broker, Request.newBuilder().setRepairTask(cancellation))
+                .hasRepairTask());
+        assertTrue(twoShards.call(broker, deletion).hasDeleteQueue());
+        twoShards.createQueue(broker, 1);
+
+        assertEquals(firstTaskId, twoShards.enqueueTask("account", "refund").getTaskId());
+        twoShards.scheduler.runFor(SECOND);
+        assertEquals(
+                List.of("charge", "refund"), tasks.stream().map(Task::taskKey).toList());
     }
 
     /** The deleting gateway dies after the catalog's commit, so the old partition gets no tombstone. */

@@ -202,11 +202,15 @@ final class Scenario {
     /** Starts an SDK worker with one slot, connected to {@code broker}, and waits for its subscription. */
     @CanIgnoreReturnValue
     Node startWorker(String name, SimulatedBroker broker, AsyncTaskHandler handler) {
+        return startWorker(name, broker, WorkerOptions.getDefaults().withConcurrency(1), handler);
+    }
+
+    @CanIgnoreReturnValue
+    Node startWorker(String name, SimulatedBroker broker, WorkerOptions workerOptions, AsyncTaskHandler handler) {
         var client = new SimulatedClient(cluster, name);
         ClientOptions options = cluster.createClientOptions()
                 .withPreferredAddress(broker.getNode().getName() + ":1");
-        var session = new WorkerSession(
-                client, options, List.of(QUEUE), WorkerOptions.getDefaults().withConcurrency(1), handler);
+        var session = new WorkerSession(client, options, List.of(QUEUE), workerOptions, handler);
         client.execute(session::start);
         scheduler.runFor(20 * MILLI);
         return client.getNode();

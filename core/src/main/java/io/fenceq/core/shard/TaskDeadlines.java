@@ -93,6 +93,7 @@ final class TaskDeadlines {
                 .setTenureEpoch(shard.tenure.getTenureEpoch())
                 .setNotice(LeaseNotice.newBuilder()
                         .setQueue(partition.getQueueName())
+                        .setQueueId(partition.getQueueId())
                         .setPartition(partition.getIndex())
                         .setTaskId(task.record.getTaskId())
                         .setAttempt(task.record.getAttempt())

@@ -19,6 +19,7 @@ final class TaskViews {
         TaskBody body = requireNonNull(task.body);
         LeasedTask.Builder leased = LeasedTask.newBuilder()
                 .setQueue(partition.getQueueName())
+                .setQueueId(partition.getQueueId())
                 .setPartition(partition.getIndex())
                 .setTaskId(record.getTaskId())
                 .setTaskKey(record.getTaskKey())

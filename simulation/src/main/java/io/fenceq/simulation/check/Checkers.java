@@ -111,19 +111,12 @@ public final class Checkers {
         for (Invariant invariant : invariants) invariant.checkHandOut(clientName, task, isPush);
     }
 
-    /** Unlike an {@link AttemptId}, this is unique even if a queue is deleted and created again. */
-    private record Attempt(CommittedTask task, int attempt) {}
-
-    private Attempt identifyAttempt(LeasedTask handOut) {
-        return new Attempt(state.getHandedOutTask(handOut), handOut.getAttempt());
-    }
-
     /** Also checks the rules of a stream. */
     private final class ObservedStream implements Link<ServerFrame> {
         private final String clientName;
         private final Link<ServerFrame> link;
         private final Map<Long, Consumer<Response>> checksByRequestId = new HashMap<>();
-        private final Set<Attempt> claimedAttempts = new HashSet<>();
+        private final Set<AttemptId> claimedAttempts = new HashSet<>();
         private long credits;
         private boolean isUnsubscribed;
         private boolean isClosed;
@@ -146,7 +139,7 @@ public final class Checkers {
             for (LeasedTask task : frame.getTasksList()) {
                 checkInvariant(--credits >= 0 && !isUnsubscribed, "%s got a task without a credit", clientName);
                 checkInvariant(
-                        !claimedAttempts.contains(identifyAttempt(task)),
+                        !claimedAttempts.contains(AttemptId.of(task)),
                         "%s was pushed after its claim",
                         AttemptId.of(task));
                 checkHandOut(clientName, task, true);
@@ -157,8 +150,7 @@ public final class Checkers {
                         check != null, "%s got a response that answers no open request: %s", clientName, response);
                 requireNonNull(check).accept(response);
                 if (response.getExtendLease().hasTask())
-                    claimedAttempts.add(
-                            identifyAttempt(response.getExtendLease().getTask()));
+                    claimedAttempts.add(AttemptId.of(response.getExtendLease().getTask()));
             }
             isUnsubscribed |= frame.getUnsubscribed();
             link.send(frame);

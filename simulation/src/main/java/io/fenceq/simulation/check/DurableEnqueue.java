@@ -162,6 +162,7 @@ final class DurableEnqueue implements Invariant {
                         && handOut.getTaskKey().equals(task.taskKey)
                         && state.getShard(task.queue, handOut.getPartition()).id == task.shard.id
                         && handOut.getQueue().equals(task.queue.getName())
+                        && handOut.getQueueId() == task.queue.getQueueId()
                         && handOut.getOrderingKey().equals(task.key == null ? "" : task.key.orderingKey()),
                 "%s was handed out with other content",
                 task);

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /**
  * G4: an attempt is committed before its hand-out and has one holder; attempt numbers only increase; only the latest
- * attempt, with a receipt of the current tenure, reports an outcome; and a lease never ends early.
+ * attempt, with a receipt of the current tenure, reports an outcome; and only an operator ends a lease early.
  */
 final class FencedAttempts implements Invariant {
     private record AttemptId(int shard, long taskId, int attempt) {}
@@ -29,6 +29,7 @@ final class FencedAttempts implements Invariant {
     private final Map<AttemptId, String> holdersByAttempt = new HashMap<>();
     private final Set<AttemptId> pushedAttempts = new HashSet<>();
     private final Set<Report> receivedReports = new HashSet<>();
+    private final Set<String> taskKeysWithCancellableLease = new HashSet<>();
 
     FencedAttempts(CommittedState state) {
         this.state = state;
@@ -59,7 +60,9 @@ final class FencedAttempts implements Invariant {
                         !isHeld
                                 || before.getDeadlineMillis() <= task.shard.timeMillis
                                 || isReported(commit, before, TaskRecord.Outcome.FAILED)
-                                || isReported(commit, before, TaskRecord.Outcome.RELEASED),
+                                || isReported(commit, before, TaskRecord.Outcome.RELEASED)
+                                || (change.hasEntered(TaskState.CANCELLED)
+                                        && taskKeysWithCancellableLease.contains(task.taskKey)),
                         "the lease of attempt=%s of %s ended before its deadline",
                         before.getAttempt(),
                         task);
@@ -101,6 +104,8 @@ final class FencedAttempts implements Invariant {
 
     @Override
     public Consumer<Response> observeRequest(Request request) {
+        if (request.getRepairTask().getAllowLeased())
+            taskKeysWithCancellableLease.add(request.getRepairTask().getTaskKey());
         TaskRecord.Outcome outcome = switch (request.getOperationCase()) {
             case COMPLETE_TASK -> TaskRecord.Outcome.COMPLETED;
             case FAIL_TASK -> TaskRecord.Outcome.FAILED;

@@ -16,10 +16,7 @@ import java.util.Set;
 final class HandlerMonitor {
     private record Run(Node node, Task task) {}
 
-    /** A queue that is deleted and created again can repeat an {@link AttemptId}. */
-    private record Attempt(AttemptId id, String taskKey, long enqueuedAt) {}
-
-    private final Set<Attempt> startedAttempts = new HashSet<>();
+    private final Set<AttemptId> startedAttempts = new HashSet<>();
     private final List<Run> runs = new ArrayList<>();
     private final boolean areClocksAccurate;
 
@@ -29,10 +26,7 @@ final class HandlerMonitor {
     }
 
     void recordStart(Node node, Task task) {
-        checkInvariant(
-                startedAttempts.add(new Attempt(task.attemptId(), task.taskKey(), task.enqueuedAt())),
-                "%s ran twice",
-                task);
+        checkInvariant(startedAttempts.add(task.attemptId()), "%s ran twice", task);
         for (Run other : runs) {
             boolean isActive = areClocksAccurate && other.node.isRunning() && !other.task.isCancelled();
             checkInvariant(

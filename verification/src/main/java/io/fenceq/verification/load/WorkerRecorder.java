@@ -46,7 +46,7 @@ final class WorkerRecorder implements WorkerListener {
     }
 
     private void recordHandOut(LeasedTask task, boolean isPushed, long requestSentNanos) {
-        var id = new AttemptId(task.getQueue(), task.getPartition(), task.getTaskId(), task.getAttempt());
+        var id = AttemptId.of(task);
         if (!releasedUnseenIds.isEmpty() && releasedUnseenIds.contains(id)) {
             return;
         }

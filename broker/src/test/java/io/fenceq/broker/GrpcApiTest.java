@@ -24,6 +24,7 @@ import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -201,8 +202,20 @@ class GrpcApiTest {
     @Test
     void endsStreamWithTooManyRequestsInOneFrame() throws Exception {
         TestStream stream = new TestStream(channel).startReading();
-        stream.sendRequests(Collections.nCopies(ClientLimits.MAX_ELEMENT_COUNT + 1, Request.getDefaultInstance()));
+        // Empty requests keep the frame below MAX_FIELD_COUNT. The enqueues show whether any part of it is applied.
+        var requests =
+                new ArrayList<>(Collections.nCopies(ClientLimits.MAX_ELEMENT_COUNT - 1, Request.getDefaultInstance()));
+        requests.add(0, createRequest(1, TASK.toBuilder()));
+        requests.add(createRequest(2, TASK.toBuilder()));
+        stream.sendRequests(requests);
         assertTrue(stream.waitForProblem().getDetail().contains("65537 requests"));
+    }
+
+    @Test
+    void endsStreamWithTooManyFieldsInOneFrame() throws Exception {
+        TestStream stream = new TestStream(channel).startReading();
+        stream.sendRequests(Collections.nCopies(ClientLimits.MAX_ELEMENT_COUNT, createRequest(1, TASK.toBuilder())));
+        assertTrue(stream.waitForProblem().getDetail().contains("more than 262144 fields"));
     }
 
     @Test

@@ -70,13 +70,19 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
     }
 
     void setIntact(boolean isIntact) throws IOException {
-        updateVote(builder -> builder.setIsIntact(isIntact).clearIsCopy());
+        updateVote(builder -> builder.setIsIntact(isIntact).clearIsCopy().clearIsResumedCopy());
+    }
+
+    /** Makes the replica intact after a survey in which every replica was a copy. */
+    void resumeAsCopy() throws IOException {
+        updateVote(builder -> builder.setIsIntact(true).clearIsCopy().setIsResumedCopy(true));
     }
 
     /** Makes the replica suspect. A copy of a replica that was not intact holds no more than its original. */
     void markAsCopy() throws IOException {
-        updateVote(builder ->
-                builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy()).setIsIntact(false));
+        updateVote(builder -> builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy())
+                .clearIsResumedCopy()
+                .setIsIntact(false));
     }
 
     /** Raises the term to {@code term}, and rules out a vote in it, which the replica may have cast and forgotten. */
@@ -117,7 +123,7 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
     GroupStatus.Builder createStatus() {
         GroupStatus.Builder status = GroupStatus.newBuilder()
                 .setCondition(isIntact() ? Condition.INTACT : Condition.SUSPECT)
-                .setIsCopy(vote.getIsCopy())
+                .setIsCopy(vote.getIsCopy() || vote.getIsResumedCopy())
                 .setDurableProgress(getDurableProgress())
                 .setLastEntry(getLastEntry());
         ConfigurationEntry configuration = log.findLastConfiguration();
@@ -156,8 +162,10 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
 
     @Override
     public boolean setTermAndVotedFor(long term, PeerId peerId) {
-        IoAction save =
-                () -> updateVote(builder -> builder.setTerm(term).setVotedFor(peerId.isEmpty() ? "" : peerId.getIp()));
+        IoAction save = () ->
+                updateVote(builder -> builder.setIsResumedCopy(builder.getIsResumedCopy() && term == builder.getTerm())
+                        .setTerm(term)
+                        .setVotedFor(peerId.isEmpty() ? "" : peerId.getIp()));
         return save.runOrReport("Saving the term and vote in " + directory, context.onFatalError());
     }
 

@@ -243,7 +243,7 @@ final class Recovery implements Closeable {
         if (survey != null && survey.isMajorityLost() && !isLossAccepted) {
             if (!isAdmitted) {
                 majorityLoss = "a majority of group " + context.group()
-                        + " has lost its data, and the longest remaining log ends at "
+                        + " has lost its data or runs on copies of unknown age, and the longest log ends at "
                         + Positions.format(survey.voteFloor());
             }
             survey = null;
@@ -263,6 +263,13 @@ final class Recovery implements Closeable {
                 GroupStorage.deleteFiles(context);
                 storage = new GroupStorage(context, appliedIndex);
             }
+            if (survey.isEveryReplicaACopy()) {
+                LOG.warn(
+                        "Group {}: every replica's directory is a copy, as after a move to new volumes. The group continues from {}."
+                                + " If the copies are outdated, stop the brokers and run `fenceq store recover --outdated-copies`",
+                        context.group(),
+                        Positions.format(survey.voteFloor()));
+            }
             storage.abstainThroughTerm(survey.maxTerm());
             voteFloor = survey.voteFloor();
             admitReplica();
@@ -271,7 +278,11 @@ final class Recovery implements Closeable {
         }
         GroupStorage current = storage;
         if (isAdmitted && current != null && !Positions.isBefore(current.getLastEntry(), voteFloor)) {
-            current.setIntact(true);
+            if (survey != null && survey.isEveryReplicaACopy()) {
+                current.resumeAsCopy();
+            } else {
+                current.setIntact(true);
+            }
             isLossAccepted = false;
             LOG.info("Group {}: caught up with the other replicas at {}", context.group(), Positions.format(voteFloor));
         }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxTerm no term in which the replica voted or acknowledged an entry is higher
  * @param voteFloor a log that ends at or after this entry holds every entry that the replica helped to commit
- * @param isMajorityLost whether so many replicas have lost their data that no log may hold all confirmed writes
+ * @param isMajorityLost whether so many replicas may have lost data that no log may hold all confirmed writes
+ * @param isEveryReplicaACopy whether the group looks as it does after all of its volumes were moved
  */
-record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost) {
+record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost, boolean isEveryReplicaACopy) {
     /**
      * Returns null unless the answers cover every quorum that the replica can have been part of: they come from enough
      * intact replicas to intersect each majority, or from all replicas with every log readable.
@@ -36,11 +38,15 @@ record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost) {
                         .getTerm())
                 .max()
                 .orElseThrow();
+        boolean isEveryReplicaACopy = Stream.concat(
+                        newest.getMembersList().stream(), newest.getOldMembersList().stream())
+                .allMatch(name -> getStatus(name, statusByNode).getIsCopy());
         // Without any entry, the cluster is new.
         boolean isMajorityLost = newest.getLastEntry().getIndex() > 0
+                && !isEveryReplicaACopy
                 && (hasLostQuorum(newest.getMembersList(), statusByNode)
                         || hasLostQuorum(newest.getOldMembersList(), statusByNode));
-        return new Survey(maxTerm, newest.getLastEntry(), isMajorityLost);
+        return new Survey(maxTerm, newest.getLastEntry(), isMajorityLost, isEveryReplicaACopy);
     }
 
     static GroupStatus findNewestStatus(Collection<GroupStatus> statuses) {
@@ -52,9 +58,7 @@ record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost) {
 
     private static boolean coversQuorums(List<String> members, Map<String, GroupStatus> statusByNode) {
         List<Condition> conditions = members.stream()
-                .map(name -> statusByNode
-                        .getOrDefault(name, GroupStatus.getDefaultInstance())
-                        .getCondition())
+                .map(name -> getStatus(name, statusByNode).getCondition())
                 .toList();
         int intactCount = Collections.frequency(conditions, Condition.INTACT);
         int quorum = members.size() / 2 + 1;
@@ -62,12 +66,15 @@ record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost) {
                 || intactCount + Collections.frequency(conditions, Condition.SUSPECT) == members.size();
     }
 
-    /** A copy counts as holding its data unless a peer saw it further ahead, so that volumes can be moved. */
+    /** A copy counts as lost, because nothing on its disk tells how old it is. */
     private static boolean hasLostQuorum(List<String> members, Map<String, GroupStatus> statusByNode) {
         long lostCount = members.stream()
-                .map(name -> statusByNode.getOrDefault(name, GroupStatus.getDefaultInstance()))
-                .filter(status -> status.getCondition() != Condition.INTACT && !status.getIsCopy())
+                .filter(name -> getStatus(name, statusByNode).getCondition() != Condition.INTACT)
                 .count();
         return lostCount > members.size() / 2;
+    }
+
+    private static GroupStatus getStatus(String name, Map<String, GroupStatus> statusByNode) {
+        return statusByNode.getOrDefault(name, GroupStatus.getDefaultInstance());
     }
 }

@@ -182,6 +182,40 @@ final class RecoveryTest {
         }
     }
 
+    /** Every replica restarts, so none remembers how far the others were. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForAnOperatorWhenAMajorityIsRestoredFromOldCopies(boolean isThirdReplicaEmptied) throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            List<String> restoredNames = List.of("b", "c");
+            for (String name : restoredNames) {
+                TestFiles.copyDirectory(cluster.getDataDirectory(name), directory.resolve("backup-" + name));
+                cluster.startReplica(name);
+            }
+            cluster.commitCommands(10, 100);
+            for (String name : restoredNames) {
+                cluster.crashReplica(name);
+                TestFiles.copyDirectory(directory.resolve("backup-" + name), cluster.getDataDirectory(name));
+            }
+            if (isThirdReplicaEmptied) Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+
+            assertNever("a replica leads", () -> cluster.findLeader().isPresent());
+            for (String name : isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames) {
+                waitUntil(
+                        name + " reports the loss",
+                        () -> !cluster.getReplica(name)
+                                .host
+                                .recoverMajority(false)
+                                .isEmpty());
+            }
+            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
+            cluster.waitForLeader();
+        }
+    }
+
     @Test
     void waitsForAnOperatorAfterEachLossOfAMajority() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
@@ -218,14 +252,14 @@ final class RecoveryTest {
             cluster.commitCommands(10, 100);
             cluster.crashReplica("b");
             cluster.crashReplica("c");
-            TestFiles.copyDirectory(cluster.getDataDirectory("b"), directory.resolve("volume"));
-            Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            Files.move(cluster.getDataDirectory("b"), directory.resolve("volume"));
             Disk.deleteDirectory(cluster.getDataDirectory("c"));
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
             assertNever("the stale replica leads", () -> cluster.findLeader().isPresent());
 
             cluster.crashReplica("b");
-            TestFiles.copyDirectory(directory.resolve("volume"), cluster.getDataDirectory("b"));
+            Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            Files.move(directory.resolve("volume"), cluster.getDataDirectory("b"));
             cluster.startReplica("b");
             cluster.assertNothingLost();
         }

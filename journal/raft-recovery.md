@@ -34,9 +34,17 @@ Details that came from reasoning, not from a failed test:
 ## A lost majority
 
 "Answers from all replicas" at first also covered two emptied replicas beside a stale one, which silently lost confirmed writes. A survey now
-counts the replicas that are neither intact nor a copy of an intact directory. If they are a majority and any log has an entry, the suspect
-replicas wait for `store recover`. The distinction is stored with the vote, because an emptied replica that has half caught up looks like a
-copy. Asking in the case of copies too would be safer, but a `chown -R` of all volumes would then need an operator.
+counts the replicas that are not intact. If they are a majority and any log has an entry, the suspect replicas wait for `store recover`.
+
+Release 0.1.0 counted a copied directory as holding its data unless a running peer had seen it further ahead. Two old copies beside a stale
+replica therefore resumed and lost confirmed writes. Saving what the witnesses saw would not help, because the stale replica saw nothing. Now a copy
+counts as lost, with one exception: all replicas are copies. That is what a volume migration or a `chown -R` looks like, and no file can tell it
+from a restore of all three. A record of a clean shutdown cannot either, since a copy of a stopped node can be old too. The first replica to
+become intact keeps reporting itself as a copy until the term changes; otherwise the slower two would see a lost majority.
+
+The lost writes may have used higher epochs, attempts and queue IDs. `store recover` raises them in place with the code of a restore
+([backup.md](backup.md)). A broker that connected between the election and the end of that work would reuse them, so the command first leaves a
+lock file on every node. A marker row, as in a restore, would come too late: it needs a leader.
 
 ## Detecting an old disk
 

@@ -1,9 +1,15 @@
 package io.fenceq.cli;
 
+import io.fenceq.cli.backup.CounterRaiser;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,8 +23,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
     private static final String CONSEQUENCES = """
             The remaining replica may lack any write that only the lost replicas had stored:
             - Confirmed tasks may be lost, and completed tasks may run again.
-            - Task IDs and fencing tokens of the lost writes may be used again. To rule that out, back the recovered
-              store up and restore it into a new store, before any broker starts.
+            - Epochs and attempt numbers jump ahead, so that no task ID, receipt or fencing token is used again.
             If a lost disk can still be brought back, start its node with it instead; then nothing is lost.
             Stop all brokers first.""";
 
@@ -33,27 +38,63 @@ final class StoreRecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Recover. Without it, only show what may be lost.")
     boolean isLossAccepted;
 
+    @Option(
+            names = "--outdated-copies",
+            description =
+                    "All replicas were restored from outdated copies, and have resumed because that looks like a move to new volumes.")
+    boolean hasOutdatedCopies;
+
     @Mixin
     NodeTlsOptions tls = new NodeTlsOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoreAdmin admin = tls.createStoreAdmin();
-        int waitingCount = 0;
+
+        ClusterDescription cluster = describeReplicaSet(admin);
+        boolean isRecoveryNeeded = hasOutdatedCopies;
         for (String address : addresses) {
-            List<String> findings = admin.recoverMajority(address, /* isLossAccepted= */ false, TIMEOUT);
+            List<String> findings =
+                    new ArrayList<>(admin.recoverMajority(address, /* isLossAccepted= */ false, TIMEOUT));
+            if (admin.isRecoveryLocked(address, TIMEOUT)) findings.add("an earlier recovery is unfinished");
             findings.forEach(finding -> System.out.println(address + ": " + finding));
-            waitingCount += findings.size();
+            isRecoveryNeeded |= !findings.isEmpty();
         }
-        if (waitingCount == 0) {
+        if (!isRecoveryNeeded) {
             throw new IOException(
                     "no replica is waiting for this command. Either no majority is lost, or not every replica is running");
         }
         System.out.println(CONSEQUENCES);
         if (!isLossAccepted) throw new IOException("nothing was changed; add --accept-data-loss to recover");
+
+        // Any replica can become the leader, so all of them refuse brokers before the first one resumes.
+        for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ true, TIMEOUT);
         for (String address : addresses) admin.recoverMajority(address, /* isLossAccepted= */ true, TIMEOUT);
-        System.out.println(
-                "The replicas are recovering. Each logs \"caught up with the other replicas\" when it is done.");
+        System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
+        CounterRaiser.raiseCounters(cluster, tls.loadSecurity());
+        for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);
+        System.out.println("The store has recovered. Start the brokers.");
         return 0;
+    }
+
+    /** Fails unless the addresses belong to one replica set, and cover all of its replicas. */
+    private ClusterDescription describeReplicaSet(StoreAdmin admin) throws IOException, InterruptedException {
+        ClusterDescription cluster = admin.describeCluster(addresses.get(0), TIMEOUT);
+        Set<String> missingNames = new TreeSet<>();
+        Set<String> listedNames = new TreeSet<>();
+        for (String address : addresses) {
+            NodeStatus status = admin.getStatus(address, TIMEOUT);
+            if (admin.describeCluster(address, TIMEOUT).layout().clusterId()
+                    != cluster.layout().clusterId()) {
+                throw new IOException(address + " and " + addresses.get(0)
+                        + " are in different replica sets; recover one set at a time");
+            }
+            listedNames.add(status.nodeName());
+            missingNames.addAll(status.replicaNames());
+        }
+        missingNames.removeAll(listedNames);
+        if (!missingNames.isEmpty())
+            throw new IOException("--address must list every replica, but lacks " + missingNames);
+        return cluster;
     }
 }

@@ -130,7 +130,7 @@ class BackupTest {
     }
 
     @Test
-    void recoversFromLossOfMajorityOnlyOnCommand() throws Exception {
+    void recoversFromLossOfMajorityOnlyOnCommandAndReusesNoIdentifier() throws Exception {
         try (var cluster = LocalCluster.start(new ClusterOptions(directory.resolve("data"), 1, 3, 0, 0, 1000));
                 var client = connectClient(cluster)) {
             var queues = new SampleQueues(client, "");
@@ -140,9 +140,17 @@ class BackupTest {
             // Every replica answers this only after it has applied all confirmed writes.
             runCommand("store", "verify", addresses).assertSuccess("agree");
 
+            String staleName = cluster.getStores().get(2).name();
+            cluster.killNode(staleName);
+            // A restart raises the epochs in the writes that will be lost.
+            cluster.killNode("broker-0");
+            cluster.restartNode("broker-0");
+            LeasedTask lostAttempt = queues.runTask("main", "ready");
+            long lostTaskId = queues.enqueueTask("main", "later", "g");
             cluster.killNode("broker-0");
             List<ClusterNode> lost = cluster.getStores().subList(0, 2);
             for (ClusterNode store : lost) cluster.killNode(store.name());
+            cluster.restartNode(staleName);
             for (ClusterNode store : lost) {
                 MoreFiles.deleteRecursively(Path.of(store.dataDirectory()), RecursiveDeleteOption.ALLOW_INSECURE);
                 cluster.restartNode(store.name());
@@ -153,10 +161,24 @@ class BackupTest {
                                     .allMatch(store -> preview.output().contains(store.address() + ": a majority")))
                     .assertFailure("Confirmed tasks may be lost");
 
-            runCommand("store", "recover", addresses, "--accept-data-loss").assertSuccess("recovering");
+            runCommand(
+                            "store",
+                            "recover",
+                            "--address=" + lost.get(0).address() + ","
+                                    + cluster.getStores().get(2).address(),
+                            "--accept-data-loss")
+                    .assertFailure("must list every replica");
+            runCommand("store", "recover", addresses, "--accept-data-loss").assertSuccess("has recovered");
             cluster.restartNode("broker-0");
             cluster.waitUntilSettled(Duration.ofMinutes(2));
             queues.checkUnchanged();
+
+            LeasedTask rerun = queues.runTask("main", "ready");
+            assertEquals(lostAttempt.getTaskId(), rerun.getTaskId());
+            assertTrue(rerun.getAttempt() > lostAttempt.getAttempt());
+            assertTrue(queues.enqueueTask("main", "later", "g") > Math.max(lostTaskId, 1L << 53));
+            queues.runTask("main", "later");
+            new SampleQueues(client, "new-").createQueues();
         }
     }
 

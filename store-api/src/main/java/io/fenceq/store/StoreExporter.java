@@ -12,7 +12,7 @@ public interface StoreExporter extends AutoCloseable {
 
     interface ChunkConsumer {
         /** Receives puts only. */
-        void acceptChunk(Mutations rows) throws IOException;
+        void acceptChunk(Mutations rows) throws IOException, InterruptedException;
     }
 
     int getShardCount();

@@ -79,7 +79,7 @@ final class BackupReader {
         }
     }
 
-    private static void readRows(int shard, Mutations rows, Visitor visitor) throws IOException, InterruptedException {
+    static void readRows(int shard, Mutations rows, Visitor visitor) throws IOException, InterruptedException {
         byte[] encoded = rows.getEncoded();
         for (var row = new MutationReader(encoded, 0, encoded.length); row.readNext(); ) {
             visitor.visitRow(

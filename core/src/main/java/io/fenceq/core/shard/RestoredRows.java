@@ -11,7 +11,8 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes the rows of a backup for a new cluster, so that it starts paused and reuses no identifier.
+ * Changes the rows of a backup for a new cluster, so that it starts paused and reuses no identifier. A store
+ * that has lost confirmed writes raises its counters in the same way.
  *
  * <p>Nobody knows how far the old cluster's counters went after the backup, nor those of an earlier restore of the same
  * backup. Each counter therefore restarts at the time since 2020, in a unit that the counter does not outrun on average:
@@ -72,12 +73,24 @@ public final class RestoredRows {
                         RowKeys.FORMAT_VERSION);
                 yield null;
             }
-            case RowKeys.CATALOG -> raiseQueueId(Row.parseValue(CatalogRecord.parser(), value));
+
             case RowKeys.QUEUE_NAME -> pauseQueue(value);
             case RowKeys.PARTITION -> key[key.length - 1] == RowKeys.DESCRIPTOR_SUFFIX ? pauseQueue(value) : value;
+            default -> raiseCounters(key, value);
+        };
+    }
+
+    /** Returns the value with its queue ID or attempt raised, or the same array if the row has neither. */
+    public byte[] raiseCounters(byte[] key, byte[] value) {
+        return switch (key[0]) {
+            case RowKeys.CATALOG -> raiseQueueId(Row.parseValue(CatalogRecord.parser(), value));
             case RowKeys.TASK -> raiseAttempt(value);
             default -> value;
         };
+    }
+
+    public static boolean isCatalogRow(byte[] key) {
+        return key[0] == RowKeys.CATALOG;
     }
 
     private byte[] raiseQueueId(CatalogRecord catalog) {
@@ -110,7 +123,7 @@ public final class RestoredRows {
     private static long raiseCounter(String name, long backupValue, long clockValue) {
         checkArgument(
                 clockValue > backupValue,
-                "the clock gives %s=%s, which is not above the backup's %s; correct this machine's clock",
+                "the clock gives %s=%s, which is not above the stored %s; correct this machine's clock",
                 name,
                 clockValue,
                 backupValue);

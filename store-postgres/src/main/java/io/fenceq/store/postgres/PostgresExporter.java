@@ -47,7 +47,7 @@ public final class PostgresExporter implements StoreExporter {
     }
 
     @Override
-    public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException {
+    public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException {
         try {
             LeaseRecord lease;
             try (ResultSet row = openCursor("SELECT * FROM fenceq.leases WHERE shard = ?", shard)) {
@@ -83,7 +83,8 @@ public final class PostgresExporter implements StoreExporter {
         }
     }
 
-    private void addRow(byte[] key, byte[] value, long expiresAtMillis, ChunkConsumer consumer) throws IOException {
+    private void addRow(byte[] key, byte[] value, long expiresAtMillis, ChunkConsumer consumer)
+            throws IOException, InterruptedException {
         chunk.put(key, value, expiresAtMillis);
         if (chunk.getByteCount() >= CHUNK_BYTES) consumer.acceptChunk(chunk.build());
     }

@@ -20,10 +20,14 @@ final class DataDirectory implements AutoCloseable {
 
     private final File directory;
     private final FileChannel lockFile;
+    private final Path recoveryLockFile;
+    private volatile boolean isRecoveryLocked;
 
     private DataDirectory(File directory, FileChannel lockFile) {
         this.directory = directory;
         this.lockFile = lockFile;
+        recoveryLockFile = directory.toPath().resolve("recovery-lock");
+        isRecoveryLocked = Files.exists(recoveryLockFile);
     }
 
     /** Creates {@code path} if necessary. The lock ends with {@link #close} or with the process. */
@@ -47,6 +51,22 @@ final class DataDirectory implements AutoCloseable {
         } catch (OverlappingFileLockException e) {
             return false;
         }
+    }
+
+    boolean isRecoveryLocked() {
+        return isRecoveryLocked;
+    }
+
+    void setRecoveryLock(boolean isLocked) throws IOException {
+        if (isLocked) {
+            Files.write(recoveryLockFile, new byte[0]);
+        } else {
+            Files.deleteIfExists(recoveryLockFile);
+        }
+        try (FileChannel channel = FileChannel.open(directory.toPath())) {
+            channel.force(true);
+        }
+        isRecoveryLocked = isLocked;
     }
 
     DiskSpace getDiskSpace() {

@@ -119,6 +119,7 @@ public final class StoreNode implements AutoCloseable {
         // The leadership transfer needs the connections, so the consensus host closes first.
         resources.remove(consensus);
         addResource(consensus);
+        if (directory.isRecoveryLocked()) LOG.warn("Brokers are refused: {}", StoreServer.RECOVERY_LOCK_REASON);
         if (options.writeTimeouts().rate() > 0) LOG.warn("Fault injection is on: {}", options.writeTimeouts());
     }
 
@@ -182,6 +183,16 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public List<String> recoverMajority(boolean isLossAccepted) {
             return consensus.recoverMajority(isLossAccepted);
+        }
+
+        @Override
+        public boolean isRecoveryLocked() {
+            return directory.isRecoveryLocked();
+        }
+
+        @Override
+        public void setRecoveryLock(boolean isLocked) throws IOException {
+            directory.setRecoveryLock(isLocked);
         }
 
         @Override

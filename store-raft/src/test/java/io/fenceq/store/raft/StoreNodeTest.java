@@ -17,6 +17,7 @@ import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.testing.BlockingStore;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +121,40 @@ class StoreNodeTest {
                     new StoreAdmin(TransportSecurity.PLAINTEXT)
                             .getStatus(addresses.get(3), TIMEOUT)
                             .replicaNames());
+        }
+    }
+
+    @Test
+    void recoveryLockSurvivesARestartAndAdmitsOnlyTheRecovery() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+            String firstAddress = cluster.getAddresses().get(0);
+            assertThrows(IOException.class, () -> admin.recoverMajority(firstAddress, true, Duration.ofMillis(200)));
+            for (String address : cluster.getAddresses()) admin.setRecoveryLock(address, true, TIMEOUT);
+            for (String name : NODE_NAMES) {
+                cluster.stopNode(name);
+                cluster.startNode(name);
+            }
+
+            Store recoveryStore = RaftStoreClient.connectForRecovery(
+                            cluster.clientLoop,
+                            TransportSecurity.PLAINTEXT,
+                            admin.describeCluster(firstAddress, TIMEOUT))
+                    .join();
+            assertInstanceOf(
+                    WriteResult.Acquired.class,
+                    new BlockingStore(recoveryStore, cluster.clientLoop)
+                            .write(new WriteOperation.AcquireLease(SHARD, OWNER, 0, "recovery", 0)));
+            Store store = cluster.connect();
+            WriteOperation acquisition = new WriteOperation.AcquireLease(SHARD, OWNER + 1, 1, "broker", 1);
+            CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
+            cluster.clientLoop.execute(() -> store.write(0, List.of(acquisition), results::complete));
+            assertEquals(List.of(WriteResult.UNKNOWN), results.join());
+
+            for (String address : cluster.getAddresses()) admin.setRecoveryLock(address, false, TIMEOUT);
+            assertInstanceOf(
+                    WriteResult.Acquired.class, new BlockingStore(store, cluster.clientLoop).write(acquisition));
         }
     }
 

@@ -87,6 +87,13 @@ public final class RaftStoreClient implements Store {
                 cluster -> new RaftStoreClient(eventLoop, security, cluster, clientName));
     }
 
+    /** Returns a client for the shards of one replica set, which its nodes serve in spite of their recovery locks. */
+    public static CompletableFuture<Store> connectForRecovery(
+            EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster) {
+        return CompletableFuture.supplyAsync(
+                () -> new RaftStoreClient(eventLoop, security, cluster, Messages.RECOVERY_CLIENT_NAME), eventLoop);
+    }
+
     private RaftStoreClient(
             EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster, String clientName) {
         this.eventLoop = eventLoop;

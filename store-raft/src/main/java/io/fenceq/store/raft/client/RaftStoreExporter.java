@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -30,21 +29,18 @@ public final class RaftStoreExporter implements StoreExporter {
 
     private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-export");
     private final TransportSecurity security;
+    private final List<String> seedAddresses;
+    private final ClusterDescription anySet;
     private final Map<Integer, ClusterDescription> descriptionsBySetIndex = new HashMap<>();
     private final Map<GroupId, Export> exportsByGroup = new HashMap<>();
 
-    /** {@code seedAddresses} must include a running node of each replica set. */
+    /** {@code seedAddresses} must include a running node of each replica set whose shards are exported. */
     public RaftStoreExporter(TransportSecurity security, List<String> seedAddresses)
             throws IOException, InterruptedException {
         this.security = security;
+        this.seedAddresses = seedAddresses;
         try {
-            for (int setIndex = 0;
-                    setIndex == 0 || setIndex < getDescription(0).replicaSet().count();
-                    setIndex++) {
-                int expectedIndex = setIndex;
-                descriptionsBySetIndex.put(
-                        setIndex, callAnyNode(seedAddresses, address -> describeSet(address, expectedIndex)));
-            }
+            anySet = callAnyNode(seedAddresses, this::describeSet);
         } catch (IOException | InterruptedException e) {
             close();
             throw e;
@@ -53,12 +49,12 @@ public final class RaftStoreExporter implements StoreExporter {
 
     @Override
     public int getShardCount() {
-        return getDescription(0).layout().getShardCount();
+        return anySet.layout().getShardCount();
     }
 
     @Override
     public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException {
-        int setIndex = getDescription(0).replicaSet().getSetIndex(shard);
+        int setIndex = anySet.replicaSet().getSetIndex(shard);
         int group = getDescription(setIndex).layout().getGroup(shard);
         Export export = openExport(new GroupId(setIndex, group));
         byte[] nextKey = {};
@@ -96,16 +92,25 @@ public final class RaftStoreExporter implements StoreExporter {
         return export;
     }
 
+    private CompletableFuture<ClusterDescription> describeSet(String address) {
+        return sendRequest(address, Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode));
+    }
+
     private CompletableFuture<ClusterDescription> describeSet(String address, int setIndex) {
-        return sendRequest(address, Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))
+        return describeSet(address)
                 .thenCompose(description -> description.replicaSet().index() == setIndex
                         ? CompletableFuture.completedFuture(description)
                         : CompletableFuture.failedFuture(
                                 new IOException("no node of replica set " + setIndex + " answers")));
     }
 
-    private ClusterDescription getDescription(int setIndex) {
-        return Objects.requireNonNull(descriptionsBySetIndex.get(setIndex));
+    private ClusterDescription getDescription(int setIndex) throws IOException, InterruptedException {
+        ClusterDescription description = descriptionsBySetIndex.get(setIndex);
+        if (description == null) {
+            description = callAnyNode(seedAddresses, address -> describeSet(address, setIndex));
+            descriptionsBySetIndex.put(setIndex, description);
+        }
+        return description;
     }
 
     private <T> CompletableFuture<T> sendRequest(String address, Request<T> request) {

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
 import io.fenceq.store.raft.client.SingleCall.Request;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
@@ -74,6 +75,24 @@ public final class StoreAdmin {
                         body -> body.writeBoolean(isLossAccepted),
                         Lists::readStrings,
                         timeout),
+                timeout);
+    }
+
+    public ClusterDescription describeCluster(String address, Duration timeout)
+            throws IOException, InterruptedException {
+        return callNode(address, Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode), timeout);
+    }
+
+    public boolean isRecoveryLocked(String address, Duration timeout) throws IOException, InterruptedException {
+        return callNode(address, Request.withoutBody(Messages.GET_RECOVERY_LOCK, ByteBuf::readBoolean), timeout);
+    }
+
+    /** While it is locked, a node serves reads and writes only to {@link RaftStoreClient#connectForRecovery}. */
+    public void setRecoveryLock(String address, boolean isLocked, Duration timeout)
+            throws IOException, InterruptedException {
+        callNode(
+                address,
+                new Request<>(Messages.SET_RECOVERY_LOCK, body -> body.writeBoolean(isLocked), body -> true, timeout),
                 timeout);
     }
 

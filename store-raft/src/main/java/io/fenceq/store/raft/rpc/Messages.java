@@ -44,6 +44,15 @@ public final class Messages {
     /** Request: whether to accept data loss (1 byte). The reply describes each group that waits for that (strings). */
     public static final byte RECOVER_MAJORITY = 12;
 
+    /** Request. The reply tells whether the node refuses brokers' reads and writes until a recovery ends (1 byte). */
+    public static final byte GET_RECOVERY_LOCK = 13;
+
+    /** Request: whether to refuse them from now on, also after a restart (1 byte). The reply is empty. */
+    public static final byte SET_RECOVERY_LOCK = 14;
+
+    /** The name of the only client that may read and write while the recovery lock is set. No broker can have it. */
+    public static final String RECOVERY_CLIENT_NAME = "store recover";
+
     /** Reply with the result. */
     public static final byte RESULT = 64;
 

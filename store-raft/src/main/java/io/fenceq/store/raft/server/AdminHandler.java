@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.server;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.rpc.ClusterDescription;
@@ -10,6 +12,7 @@ import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,8 +73,23 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                 replyWhenDone(
                         connection, requestId, new ExportHandler(host, groups).readChunk(body), ExportChunk::encode);
             case Messages.RECOVER_MAJORITY -> {
-                List<String> findings = host.recoverMajority(body.readBoolean());
-                connection.send(Lists.writeStrings(startResult(requestId), findings));
+                boolean isLossAccepted = body.readBoolean();
+                checkArgument(
+                        !isLossAccepted || host.isRecoveryLocked(),
+                        "accepting a loss requires the recovery lock; use this release's `fenceq store recover`");
+                if (isLossAccepted)
+                    startAuditRecord(connection, "recoverMajority", null).log("Operator action");
+                connection.send(Lists.writeStrings(startResult(requestId), host.recoverMajority(isLossAccepted)));
+            }
+            case Messages.GET_RECOVERY_LOCK ->
+                connection.send(startResult(requestId).writeBoolean(host.isRecoveryLocked()));
+            case Messages.SET_RECOVERY_LOCK -> {
+                try {
+                    host.setRecoveryLock(body.readBoolean());
+                    connection.send(startResult(requestId));
+                } catch (IOException e) {
+                    connection.send(Messages.encodeRetry(requestId, e.toString()));
+                }
             }
             default -> throw new IllegalArgumentException("unknown request type " + type);
         }

@@ -5,11 +5,12 @@ import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.SnapshotExports;
 import io.fenceq.transport.Handshake;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** What a {@link StoreServer} needs from the rest of its node. No method blocks. */
+/** What a {@link StoreServer} needs from the rest of its node. No method blocks unless it says so. */
 public interface StoreHost {
     String getNodeName();
 
@@ -41,6 +42,12 @@ public interface StoreHost {
 
     /** See {@link io.fenceq.store.raft.consensus.ConsensusHost#recoverMajority}. */
     List<String> recoverMajority(boolean isLossAccepted);
+
+    /** Returns whether a recovery has started and has not yet raised the epochs, so that brokers must wait. */
+    boolean isRecoveryLocked();
+
+    /** Waits for the disk. */
+    void setRecoveryLock(boolean isLocked) throws IOException;
 
     /** Throws {@link IllegalStateException} while the group's state is being replaced. */
     SnapshotExports getExports(int group);

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /** Serves a store node's client connections, all on one event loop. */
 public final class StoreServer implements TransportServer.Acceptor, AutoCloseable {
+    public static final String RECOVERY_LOCK_REASON = "a recovery is unfinished; run `fenceq store recover` again";
+
     private static final long SPACE_CHECK_INTERVAL_MILLIS = 1_000;
     private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
 
@@ -163,6 +165,12 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         }
 
         private void handleRequest(Connection connection, byte type, long requestId, ByteBuf body) {
+            if ((type == Messages.WRITE || type == Messages.READ)
+                    && host.isRecoveryLocked()
+                    && !connection.getPeer().nodeName().equals(Messages.RECOVERY_CLIENT_NAME)) {
+                connection.send(Messages.encodeRetry(requestId, RECOVERY_LOCK_REASON));
+                return;
+            }
             switch (type) {
                 case Messages.WRITE ->
                     writeHandler.handleWrite(connection, requestId, readGroup(connection, body), body);

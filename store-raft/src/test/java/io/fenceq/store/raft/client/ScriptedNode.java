@@ -189,6 +189,16 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
+    public boolean isRecoveryLocked() {
+        return false;
+    }
+
+    @Override
+    public void setRecoveryLock(boolean isLocked) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public SnapshotExports getExports(int group) {
         throw new UnsupportedOperationException();
     }

@@ -1,9 +1,13 @@
 package io.fenceq.broker;
 
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import io.fenceq.broker.auth.AuditLog;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerOptions;
+import io.fenceq.core.Clock;
+import io.fenceq.core.GatewayThread;
+import io.fenceq.core.gateway.Gateway;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import io.fenceq.transport.Addresses;
@@ -16,8 +20,10 @@ import io.fenceq.transport.TransportServer;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -25,15 +31,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running broker: the core on its thread, a port for clients, a port for other brokers, and a store client. */
+/** A running broker: the core on its thread, a gateway on each thread of the port for clients, a port for other brokers, and a store client. */
 public final class Broker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Broker.class);
 
     /** A broker that has not handed its shards over by then stops anyway, and others take them over. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final Clock CLOCK = new SystemClock();
+
     private final RandomGenerator random = new BufferedSecureRandom();
-    private final CoreLoop coreLoop;
+    private final RoleLoop<BrokerCore> coreLoop;
+    private final List<RoleLoop<Gateway>> gatewayLoops;
     private final TransportSecurity transportSecurity;
     private final TransportServer peerServer;
     private final ClientServer clientServer;
@@ -57,7 +66,7 @@ public final class Broker implements AutoCloseable {
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
-        CoreLoop coreLoop = new CoreLoop(onFatalError);
+        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createEventLoop("fenceq-core"), CLOCK, onFatalError);
         try {
             return new Broker(config, security, coreLoop, storeConnector, onFatalError);
         } catch (IOException | RuntimeException e) {
@@ -69,7 +78,7 @@ public final class Broker implements AutoCloseable {
     private Broker(
             BrokerConfig config,
             BrokerSecurity security,
-            CoreLoop coreLoop,
+            RoleLoop<BrokerCore> coreLoop,
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
@@ -82,7 +91,9 @@ public final class Broker implements AutoCloseable {
                 this::getClusterId,
                 config.name(),
                 this::acceptPeer);
-        clientServer = new ClientServer(config, security, coreLoop);
+        clientServer = new ClientServer(
+                config, security, coreLoop, eventLoop -> new RoleLoop<>(eventLoop, CLOCK, onFatalError));
+        gatewayLoops = clientServer.getGatewayLoops();
         self = new Member(
                 config.name(),
                 random.nextLong(),
@@ -97,7 +108,7 @@ public final class Broker implements AutoCloseable {
         pendingStore = storeConnector.apply(coreLoop.getEventLoop());
         var unused = pendingStore.whenCompleteAsync(
                 (connectedStore, failure) -> {
-                    if (failure == null) coreLoop.runInCore(() -> startCore(connectedStore));
+                    if (failure == null) coreLoop.runInRole(() -> startCore(connectedStore));
                     else if (!pendingStore.isCancelled()) onFatalError.accept(failure);
                 },
                 coreLoop.getEventLoop());
@@ -113,16 +124,20 @@ public final class Broker implements AutoCloseable {
     public void close() {
         LOG.info("Broker {} is stopping", self.name());
         pendingStore.cancel(false);
-        coreLoop.execute(() -> isClosing = true);
-        boolean isDrained = coreLoop.drainCore()
+        // After this task, every gateway's start is queued or will never be.
+        coreLoop.getEventLoop().submit(() -> isClosing = true).awaitUninterruptibly();
+        boolean isDrained = gatewayLoops.stream()
+                .map(RoleLoop::drainRole)
+                .reduce(coreLoop.drainRole(), (first, second) -> first.thenCombine(second, Boolean::logicalAnd))
                 .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         if (!isDrained) LOG.warn("The hand-over did not finish within {} s", DRAIN_TIMEOUT.toSeconds());
 
         clientServer.stopServing();
+        gatewayLoops.forEach(RoleLoop::stopRole);
+        coreLoop.stopRole();
         coreLoop.getEventLoop()
                 .submit(() -> {
-                    coreLoop.stopCore();
                     if (store != null) store.close();
                 })
                 .awaitUninterruptibly();
@@ -136,16 +151,25 @@ public final class Broker implements AutoCloseable {
         store = connectedStore;
         if (isClosing) return;
         Handshake handshake = new Handshake(Purpose.BROKER_PEER, 0, getClusterId(), self.name());
-        BrokerCore core = new BrokerCore(
-                self,
-                BrokerOptions.getDefaults(),
-                coreLoop,
-                random,
-                new CoreStore(connectedStore, coreLoop),
-                (owner, listener) -> PeerLink.connectToOwner(coreLoop, transportSecurity, handshake, owner, listener));
-        core.setAuditListener(AuditLog::recordOperatorAction);
-        coreLoop.setCore(core);
-        clientServer.startServing();
+        var core = new BrokerCore(
+                self, BrokerOptions.getDefaults(), CLOCK, random, new CoreStore(connectedStore, coreLoop));
+        coreLoop.setRole(core);
+        List<GatewayThread> threads = gatewayLoops.stream()
+                .map(loop -> new GatewayThread(
+                        loop,
+                        (owner, listener) ->
+                                PeerLink.connectToOwner(loop, transportSecurity, handshake, owner, listener),
+                        new BufferedSecureRandom()))
+                .toList();
+        List<Gateway> gateways = core.createGateways(coreLoop, threads, AuditLog::recordOperatorAction);
+        var pendingCount = new AtomicInteger(gateways.size());
+        Streams.forEachPair(
+                gatewayLoops.stream(),
+                gateways.stream(),
+                (loop, gateway) -> loop.execute(() -> {
+                    loop.setRole(gateway);
+                    if (pendingCount.decrementAndGet() == 0) clientServer.startServing();
+                }));
         LOG.info(
                 "Reached the store, which has {} shards",
                 connectedStore.getLayout().getShardCount());
@@ -159,8 +183,8 @@ public final class Broker implements AutoCloseable {
         if (peer.purpose() != Purpose.BROKER_PEER) {
             throw new HandshakeException("this address is a broker's, not a store node's");
         }
-        BrokerCore core = coreLoop.getCore();
-        if (core == null) throw new HandshakeException(CoreAccess.STORE_NOT_REACHED.getDetail());
+        BrokerCore core = coreLoop.getRole();
+        if (core == null) throw new HandshakeException(GatewayAccess.STORE_NOT_REACHED.getDetail());
         return new TransportServer.Assignment(coreLoop.getEventLoop(), PeerLink.acceptGateway(coreLoop, core));
     }
 

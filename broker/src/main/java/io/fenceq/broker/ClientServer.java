@@ -3,6 +3,7 @@ package io.fenceq.broker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.common.HttpMethod;
@@ -12,17 +13,22 @@ import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
+import io.fenceq.core.BrokerCore;
+import io.fenceq.core.gateway.Gateway;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The port for clients: gRPC, HTTP/JSON and monitoring. */
@@ -33,23 +39,32 @@ final class ClientServer {
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final EventLoopGroup eventLoops;
+    private final List<RoleLoop<Gateway>> gatewayLoops;
     private final AccessControl accessControl;
-    private final CoreAccess coreAccess;
+    private final GatewayAccess gatewayAccess;
     private final StreamApi streamApi;
     private final GrpcMetaServices metaServices;
     private final CallGate callGate = new CallGate();
     private final Server server;
 
     /** Starts listening, or throws with a one-line message. */
-    ClientServer(BrokerConfig config, BrokerSecurity security, CoreLoop coreLoop) throws IOException {
+    ClientServer(
+            BrokerConfig config,
+            BrokerSecurity security,
+            RoleLoop<BrokerCore> coreLoop,
+            Function<EventLoop, RoleLoop<Gateway>> gatewayLoopFactory)
+            throws IOException {
         HostAndPort address = Addresses.parseAddress(config.listenAddress());
         InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
         if (socketAddress.isUnresolved()) throw new IOException("cannot listen on " + address + ": unknown host");
 
         eventLoops = EventLoops.createEventLoopGroup("fenceq-client", config.clientThreadCount());
         accessControl = new AccessControl(security.tokens());
-        coreAccess = new CoreAccess(coreLoop, eventLoops, accessControl);
-        streamApi = new StreamApi(coreAccess);
+        gatewayLoops = Streams.stream(eventLoops)
+                .map(eventLoop -> gatewayLoopFactory.apply((EventLoop) eventLoop))
+                .toList();
+        gatewayAccess = new GatewayAccess(gatewayLoops, accessControl);
+        streamApi = new StreamApi(gatewayAccess);
         BufferBudgets budgets = BufferBudgets.create(config.bufferBudgetBytes());
         ServerBuilder builder = configureConnections(openPort(socketAddress, security.transport(), budgets))
                 .decorator(accessControl::serveAuthenticated)
@@ -70,12 +85,16 @@ final class ClientServer {
         }
     }
 
+    List<RoleLoop<Gateway>> getGatewayLoops() {
+        return gatewayLoops;
+    }
+
     int getPort() {
         // activeLocalPort() throws unless the address is a loopback or wildcard address.
         return requireNonNull(server.activePort()).localAddress().getPort();
     }
 
-    /** Call it once the core runs. */
+    /** Call it once the gateways run. */
     void startServing() {
         callGate.open();
     }
@@ -87,7 +106,7 @@ final class ClientServer {
     void stopServing() {
         metaServices.stopServing();
         callGate.startStopping();
-        coreAccess.refuseNewStreams();
+        gatewayAccess.refuseNewStreams();
         streamApi.endStreams();
         waitUntil(() -> callGate.isIdle(server.numConnections()) && streamApi.getStreamCount() == 0);
         // The future completes 2 s after the last connection has closed, when Armeria's acceptor thread ends.
@@ -145,10 +164,10 @@ final class ClientServer {
     private void addServices(ServerBuilder builder, Monitoring monitoring, MemoryBudget inputBudget) {
 
         builder.serviceUnder(
-                ApiTarget.ESCAPED_PREFIX, new UploadLimiter(new JsonApi(coreAccess, monitoring), inputBudget));
+                ApiTarget.ESCAPED_PREFIX, new UploadLimiter(new JsonApi(gatewayAccess, monitoring), inputBudget));
 
         // UploadLimiter enforces the length here, so that the error gets gRPC's format.
-        GrpcService unaryService = GrpcApi.createService(coreAccess);
+        GrpcService unaryService = GrpcApi.createService(gatewayAccess);
         unaryService
                 .routes()
                 .forEach(route -> builder.route()
@@ -158,7 +177,7 @@ final class ClientServer {
         builder.route().post(StreamApi.PATH).requestTimeoutMillis(0).build(streamApi);
         metaServices.addRoutes(builder);
 
-        new SqsEndpoint(coreAccess, accessControl).addRoutes(builder, inputBudget);
+        new SqsEndpoint(gatewayAccess, accessControl).addRoutes(builder, inputBudget);
 
         Dashboard.addServices(builder);
         addPage(builder, OpenApiDocument.PATH, OpenApiDocument::serveDocument);

@@ -12,12 +12,12 @@ import io.fenceq.store.WriteResult;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs the callbacks of a store through {@link CoreLoop#runInCore}. */
+/** Runs the callbacks of a store through {@link RoleLoop#runInRole}. */
 final class CoreStore implements Store {
     private final Store store;
-    private final CoreLoop coreLoop;
+    private final RoleLoop<?> coreLoop;
 
-    CoreStore(Store store, CoreLoop coreLoop) {
+    CoreStore(Store store, RoleLoop<?> coreLoop) {
         this.store = store;
         this.coreLoop = coreLoop;
     }
@@ -63,6 +63,6 @@ final class CoreStore implements Store {
     }
 
     private <T> Consumer<T> wrapCallback(Consumer<T> callback) {
-        return result -> coreLoop.runInCore(() -> callback.accept(result));
+        return result -> coreLoop.runInRole(() -> callback.accept(result));
     }
 }

@@ -26,11 +26,11 @@ import java.util.List;
 final class GrpcApi {
     private GrpcApi() {}
 
-    static GrpcService createService(CoreAccess coreAccess) {
+    static GrpcService createService(GatewayAccess gatewayAccess) {
         ServiceDescriptor generated = FenceqGrpc.getServiceDescriptor();
         List<ServerMethodDefinition<Message, Message>> unaryMethods = generated.getMethods().stream()
                 .filter(method -> method.getType() == MethodDescriptor.MethodType.UNARY)
-                .map(method -> defineUnaryMethod(method, coreAccess))
+                .map(method -> defineUnaryMethod(method, gatewayAccess))
                 .toList();
         // Reflection serves the schema, which also has the method of StreamApi.
         var descriptor =
@@ -48,7 +48,7 @@ final class GrpcApi {
 
     @SuppressWarnings("unchecked") // A result has the type that its method returns, as fenceq.proto requires.
     private static ServerMethodDefinition<Message, Message> defineUnaryMethod(
-            MethodDescriptor<?, ?> method, CoreAccess coreAccess) {
+            MethodDescriptor<?, ?> method, GatewayAccess gatewayAccess) {
         var schema = (ProtoMethodDescriptorSupplier) requireNonNull(method.getSchemaDescriptor());
         Operation operation =
                 Operation.findByArgumentType(schema.getMethodDescriptor().getInputType());
@@ -58,18 +58,18 @@ final class GrpcApi {
                         .setRequestMarshaller(new ArgumentMarshaller(operation))
                         .build(),
                 ServerCalls.asyncUnaryCall(
-                        (argument, observer) -> serveCall(coreAccess, operation, argument, observer)));
+                        (argument, observer) -> serveCall(gatewayAccess, operation, argument, observer)));
     }
 
     private static void serveCall(
-            CoreAccess coreAccess, Operation operation, Message argument, StreamObserver<Message> observer) {
+            GatewayAccess gatewayAccess, Operation operation, Message argument, StreamObserver<Message> observer) {
         Request request = operation.createRequest(argument);
         Problem problem = UnknownFields.findInRequest(request);
         if (problem != null) {
             failCall(observer, problem);
             return;
         }
-        var unused = coreAccess
+        var unused = gatewayAccess
                 .submitRequest(ServiceRequestContext.current(), request)
                 .thenAccept(response -> {
                     if (response.hasProblem()) {

@@ -21,11 +21,11 @@ import java.util.List;
 final class JsonApi implements HttpService {
     static final String STATUS_PATH = "/v1/status";
 
-    private final CoreAccess coreAccess;
+    private final GatewayAccess gatewayAccess;
     private final Monitoring monitoring;
 
-    JsonApi(CoreAccess coreAccess, Monitoring monitoring) {
-        this.coreAccess = coreAccess;
+    JsonApi(GatewayAccess gatewayAccess, Monitoring monitoring) {
+        this.gatewayAccess = gatewayAccess;
         this.monitoring = monitoring;
     }
 
@@ -34,7 +34,7 @@ final class JsonApi implements HttpService {
         ApiTarget target = ApiTarget.parseEscaped(context.path());
         List<String> allowedMethods = new ArrayList<>();
         if (target.path().equals(STATUS_PATH)) {
-            coreAccess.accessControl.checkClusterReader(context);
+            gatewayAccess.accessControl.checkClusterReader(context);
             if (request.method() == HttpMethod.GET) return monitoring.serveStatus();
             allowedMethods.add(HttpMethod.GET.name());
         }
@@ -63,7 +63,7 @@ final class JsonApi implements HttpService {
                     route.readPathParameters(target.segments(), reader);
                     target.queryParameters().forEach(entry -> reader.readParameter(entry.getKey(), entry.getValue()));
                     reader.readBody(aggregatedRequest.content().array());
-                    return coreAccess.submitRequest(context, operation.createRequest(argument.build()));
+                    return gatewayAccess.submitRequest(context, operation.createRequest(argument.build()));
                 })
                 .thenApply(response -> renderResponse(operation, response)));
     }

@@ -14,12 +14,12 @@ final class Monitoring {
     private static final Problem NOT_READY = Problems.create(
             ErrorCode.UNAVAILABLE, "the broker is not ready: it is starting, stopping or cut off from the store");
 
-    private final CoreLoop coreLoop;
+    private final RoleLoop<BrokerCore> coreLoop;
     private final IntSupplier streamCount;
     private final BufferBudgets budgets;
     private final BrokerSecurity security;
 
-    Monitoring(CoreLoop coreLoop, IntSupplier streamCount, BufferBudgets budgets, BrokerSecurity security) {
+    Monitoring(RoleLoop<BrokerCore> coreLoop, IntSupplier streamCount, BufferBudgets budgets, BrokerSecurity security) {
         this.security = security;
         this.budgets = budgets;
         this.coreLoop = coreLoop;
@@ -38,9 +38,10 @@ final class Monitoring {
 
     HttpResponse serveStatus() {
         return HttpResponse.of(coreLoop.supplyAsync(() -> {
-            BrokerCore core = coreLoop.getCore();
+            BrokerCore core = coreLoop.getRole();
             return core == null
-                    ? HttpProblems.renderProblem(CoreAccess.STORE_NOT_REACHED).toHttpResponse()
+                    ? HttpProblems.renderProblem(GatewayAccess.STORE_NOT_REACHED)
+                            .toHttpResponse()
                     : HttpResponse.ofJson(core.getStatus());
         }));
     }
@@ -56,7 +57,7 @@ final class Monitoring {
     }
 
     private boolean isReady() {
-        BrokerCore core = coreLoop.getCore();
+        BrokerCore core = coreLoop.getRole();
         return core != null && core.isReady();
     }
 
@@ -74,7 +75,7 @@ final class Monitoring {
                 "Bytes that client streams have not read.",
                 budgets.output().getUsedBytes());
         page.addSecurity(security);
-        BrokerCore core = coreLoop.getCore();
+        BrokerCore core = coreLoop.getRole();
         if (core == null) {
             onPage.accept(page);
             return;

@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A connection to another broker that receives frames of type I and sends type O, on the core thread. */
+/** A connection to another broker that receives frames of type I and sends type O, on a role's thread. */
 final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionListener {
     private static final int MAX_WRITABLE_BYTES = 8 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
 
-    private final CoreLoop coreLoop;
+    private final RoleLoop<?> roleLoop;
     private final Parser<I> parser;
     private final @Nullable Function<Link<O>, LinkListener<I>> acceptor;
     private @Nullable Connection connection;
@@ -36,26 +36,26 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     /** Null until the core accepts the link, and after it closes the link. */
     private @Nullable LinkListener<I> listener;
 
-    private PeerLink(CoreLoop coreLoop, Parser<I> parser, @Nullable Function<Link<O>, LinkListener<I>> acceptor) {
-        this.coreLoop = coreLoop;
+    private PeerLink(RoleLoop<?> roleLoop, Parser<I> parser, @Nullable Function<Link<O>, LinkListener<I>> acceptor) {
+        this.roleLoop = roleLoop;
         this.parser = parser;
         this.acceptor = acceptor;
     }
 
     static Link<GatewayFrame> connectToOwner(
-            CoreLoop coreLoop,
+            RoleLoop<?> roleLoop,
             TransportSecurity security,
             Handshake local,
             Member owner,
             LinkListener<OwnerFrame> listener) {
-        PeerLink<OwnerFrame, GatewayFrame> link = new PeerLink<>(coreLoop, OwnerFrame.parser(), null);
+        PeerLink<OwnerFrame, GatewayFrame> link = new PeerLink<>(roleLoop, OwnerFrame.parser(), null);
         link.listener = listener;
-        link.connection = Connection.connect(coreLoop.getEventLoop(), security, owner.peerAddress(), local, link);
+        link.connection = Connection.connect(roleLoop.getEventLoop(), security, owner.peerAddress(), local, link);
         return link;
     }
 
-    static ConnectionListener acceptGateway(CoreLoop coreLoop, BrokerCore core) {
-        return new PeerLink<GatewayFrame, OwnerFrame>(coreLoop, GatewayFrame.parser(), core::acceptPeer);
+    static ConnectionListener acceptGateway(RoleLoop<?> roleLoop, BrokerCore core) {
+        return new PeerLink<GatewayFrame, OwnerFrame>(roleLoop, GatewayFrame.parser(), core::acceptPeer);
     }
 
     @Override
@@ -78,7 +78,7 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     @Override
     public void onOpen(Connection openConnection) {
         connection = openConnection;
-        if (acceptor != null) coreLoop.runInCore(() -> listener = acceptor.apply(this));
+        if (acceptor != null) roleLoop.runInRole(() -> listener = acceptor.apply(this));
     }
 
     @Override
@@ -91,7 +91,7 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("malformed frame from another broker", e);
         }
-        coreLoop.runInCore(() -> receiver.onFrame(frame));
+        roleLoop.runInRole(() -> receiver.onFrame(frame));
     }
 
     @Override
@@ -99,6 +99,6 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
         LOG.debug("A connection to another broker ended: {}", reason);
         LinkListener<I> receiver = listener;
         listener = null;
-        if (receiver != null) coreLoop.runInCore(receiver::onClosed);
+        if (receiver != null) roleLoop.runInRole(receiver::onClosed);
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Connects {@link SqsService} to the client port, the core and the tokens. */
-record SqsEndpoint(CoreAccess coreAccess, AccessControl accessControl) implements SqsService.NativeApi {
+record SqsEndpoint(GatewayAccess gatewayAccess, AccessControl accessControl) implements SqsService.NativeApi {
     void addRoutes(ServerBuilder builder, MemoryBudget inputBudget) {
         var service = new UploadLimiter(new SqsService(this), inputBudget);
         for (String path : SqsService.PATHS) {
@@ -27,7 +27,7 @@ record SqsEndpoint(CoreAccess coreAccess, AccessControl accessControl) implement
 
     @Override
     public CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
-        return coreAccess.submitRequest(context, request);
+        return gatewayAccess.submitRequest(context, request);
     }
 
     @Override

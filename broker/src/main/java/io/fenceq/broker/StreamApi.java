@@ -23,10 +23,10 @@ final class StreamApi implements HttpService {
             .build();
 
     private final Set<ClientStream> streams = ConcurrentHashMap.newKeySet();
-    private final CoreAccess coreAccess;
+    private final GatewayAccess gatewayAccess;
 
-    StreamApi(CoreAccess coreAccess) {
-        this.coreAccess = coreAccess;
+    StreamApi(GatewayAccess gatewayAccess) {
+        this.gatewayAccess = gatewayAccess;
     }
 
     @Override
@@ -39,7 +39,7 @@ final class StreamApi implements HttpService {
                     "OpenStream requires HTTP/2 and the content type application/grpc");
         }
         HttpResponseWriter response = HttpResponse.streaming();
-        ClientStream stream = new ClientStream(context, call, response, coreAccess);
+        ClientStream stream = new ClientStream(context, call, response, gatewayAccess);
         streams.add(stream);
         var unusedRemoval = context.log().whenComplete().thenRun(() -> streams.remove(stream));
         response.write(HEADERS);

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceq.core.BrokerCore;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.store.Store;
@@ -204,7 +205,8 @@ class BrokerLifecycleTest {
     @Test
     void reportsExceptionFromCoreAndRunsNothingAfterIt() throws Exception {
         CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-        CoreLoop coreLoop = new CoreLoop(fatalError::complete);
+        var coreLoop = new RoleLoop<BrokerCore>(
+                EventLoops.createEventLoop("fenceq-core"), new SystemClock(), fatalError::complete);
         IllegalStateException violation = new IllegalStateException("violated invariant");
         AtomicBoolean hasContinued = new AtomicBoolean();
         coreLoop.execute(() -> {

@@ -12,8 +12,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param cacheBytes cached rows that are not in use
  * @param maxPageRows the largest page of an index
  * @param maxIndexEntries index entries in memory, beyond which each index keeps only a minimal page
- * @param maxCachedQueues queue routes at the gateway
- * @param maxPendingEnqueues unanswered enqueues at the gateway, and again at the owner. One shard may have a quarter of
+ * @param maxCachedQueues queue routes at the gateways
+ * @param maxPendingEnqueues unanswered enqueues at the gateways, and again at the owner. One shard may have a quarter of
  *     them. Other requests have four times this limit, so that workers drain an overloaded broker.
  * @param maxPendingBytes the size of those enqueues, and again of the hand-outs that await their commit
  * @param maxLeases leased tasks, beyond which the owner hands out no more
@@ -37,6 +37,22 @@ public record BrokerOptions(
         checkArgument(idBlockSize >= 1 && idBlockSize <= MAX_ID_BLOCK_SIZE, "idBlockSize=%s", idBlockSize);
         checkArgument(maxRequestsInFlight >= 1, "maxRequestsInFlight=%s", maxRequestsInFlight);
         checkArgument(maxPageRows >= 1, "maxPageRows=%s", maxPageRows);
+    }
+
+    /** Returns the limits of one of {@code gatewayCount} gateways. */
+    public BrokerOptions divideGatewayLimits(int gatewayCount) {
+        return new BrokerOptions(
+                idBlockSize,
+                maxBatchBytes,
+                maxRequestsInFlight,
+                cacheBytes,
+                maxPageRows,
+                maxIndexEntries,
+                Math.max(1, maxCachedQueues / gatewayCount),
+                Math.max(1, maxPendingEnqueues / gatewayCount),
+                maxPendingBytes / gatewayCount,
+                maxLeases,
+                loadResolution);
     }
 
     /** Returns limits in proportion to this JVM's maximum heap size. */

@@ -3,7 +3,7 @@ package io.fenceq.core;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Counters that the core thread writes and any thread reads, and latency histograms. */
+/** A broker's counters and latency histograms, for any thread. */
 public final class CoreMetrics {
     public enum Counter {
         ENQUEUED_TASKS("fenceq_enqueued_tasks_total", "Tasks created."),
@@ -74,7 +74,6 @@ public final class CoreMetrics {
         return values.get(counter.ordinal());
     }
 
-    /** Core thread only. */
     @SuppressWarnings("EnumOrdinal")
     public LatencyHistogram getHistogram(Latency latency) {
         return histograms[latency.ordinal()];
@@ -86,6 +85,6 @@ public final class CoreMetrics {
 
     @SuppressWarnings("EnumOrdinal")
     public void increment(Counter counter) {
-        values.lazySet(counter.ordinal(), values.getPlain(counter.ordinal()) + 1);
+        values.incrementAndGet(counter.ordinal());
     }
 }

@@ -2,8 +2,11 @@ package io.fenceq.core;
 
 import java.util.Arrays;
 import java.util.OptionalDouble;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.stream.IntStream;
 
-/** Counts durations in fixed buckets, so that the counts of several brokers can be added. For one thread. */
+/** Counts durations in fixed buckets, so that the counts of several brokers can be added. Thread-safe. */
 public final class LatencyHistogram {
     /** Inclusive upper bounds. They are part of the peer protocol. One more bucket counts all longer durations. */
     private static final long[] BOUNDS_MICROS = {
@@ -29,23 +32,23 @@ public final class LatencyHistogram {
 
     public static final int BUCKET_COUNT = BOUNDS_MICROS.length + 1;
 
-    private final long[] counts = new long[BUCKET_COUNT];
-    private double sumNanos;
+    private final AtomicLongArray counts = new AtomicLongArray(BUCKET_COUNT);
+    private final DoubleAdder sumNanos = new DoubleAdder();
 
     public void recordNanos(long nanos) {
         int bucket = 0;
         while (bucket < BOUNDS_MICROS.length && nanos > 1_000 * BOUNDS_MICROS[bucket]) bucket++;
-        counts[bucket]++;
-        sumNanos += (double) nanos;
+        counts.incrementAndGet(bucket);
+        sumNanos.add((double) nanos);
     }
 
     /** Returns a copy of the count of each bucket. The counts are not cumulative. */
     public long[] getCounts() {
-        return counts.clone();
+        return IntStream.range(0, BUCKET_COUNT).mapToLong(counts::get).toArray();
     }
 
     public double getSumSeconds() {
-        return sumNanos / 1e9;
+        return sumNanos.sum() / 1e9;
     }
 
     /** Returns the upper bound of each bucket; the last is infinite. */

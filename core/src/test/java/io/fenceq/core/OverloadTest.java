@@ -132,7 +132,7 @@ class OverloadTest {
 
     private WorkerLink subscribeWorker(int slotCount) {
         var worker = new WorkerLink();
-        broker.getCore()
+        broker.getGateway()
                 .acceptClient(Principal.ANONYMOUS, worker)
                 .onFrame(ClientFrame.newBuilder()
                         .setSubscription(

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.gateway.Gateway;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
@@ -32,6 +34,9 @@ final class SingleBroker implements Clock {
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final SplittableRandom random = new SplittableRandom(1);
     private ArrayDeque<Runnable> storeCallbacks;
+    private ArrayDeque<Runnable> handOffs;
+    private Gateway gateway;
+    private AuditListener auditListener = (caller, request, response) -> {};
     private Store store;
     private BrokerCore core;
     private Principal principal = Principal.ANONYMOUS;
@@ -58,6 +63,14 @@ final class SingleBroker implements Clock {
 
     BrokerCore getCore() {
         return core;
+    }
+
+    Gateway getGateway() {
+        return gateway;
+    }
+
+    void setAuditListener(AuditListener listener) {
+        auditListener = listener;
     }
 
     void setSpaceLow(boolean isSpaceLow) {
@@ -96,7 +109,7 @@ final class SingleBroker implements Clock {
 
     List<Response> submit(Request request) {
         List<Response> responses = new ArrayList<>();
-        core.submit(principal, request, responses::add);
+        gateway.submit(principal, request, responses::add);
         return responses;
     }
 
@@ -176,16 +189,25 @@ final class SingleBroker implements Clock {
         storeCallbacks = new ArrayDeque<>();
         store = cluster.connect(storeCallbacks::add);
         var self = new Member("broker-0", random.nextLong(), "", "", false);
-        core = new BrokerCore(self, OPTIONS, this, random, store, (member, listener) -> {
+        core = new BrokerCore(self, OPTIONS, this, random, store);
+        PeerConnector peers = (member, listener) -> {
             throw new AssertionError("a single broker connected to " + member);
-        });
+        };
+        handOffs = new ArrayDeque<>();
+        gateway = core.createGateways(
+                        handOffs::add,
+                        List.of(new GatewayThread(handOffs::add, peers, random)),
+                        (caller, request, response) -> auditListener.onOperatorAction(caller, request, response))
+                .get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);
     }
 
     private void runUntil(BooleanSupplier condition, long deadlineNanos) {
         while (true) {
-            long flushNanos = core.flush();
-            if (!storeCallbacks.isEmpty()) {
+            long flushNanos = Math.min(gateway.flush(), core.flush());
+            if (!handOffs.isEmpty()) {
+                while (!handOffs.isEmpty()) handOffs.remove().run();
+            } else if (!storeCallbacks.isEmpty()) {
                 storeCallbacks.remove().run();
             } else if (condition.getAsBoolean()) {
                 return;

@@ -6,7 +6,7 @@ import io.fenceq.core.CoreMetrics;
 import io.fenceq.store.StoreLayout;
 import java.util.random.RandomGenerator;
 
-/** What all parts of one broker share. */
+/** What all parts of one role of a broker share. Only {@link #metrics} is shared with its other roles. */
 public final class Context {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;
@@ -18,13 +18,20 @@ public final class Context {
     public final StoreLayout layout;
     public final BrokerOptions options;
     public final RandomGenerator random;
-    public final CoreMetrics metrics = new CoreMetrics();
+    public final CoreMetrics metrics;
     public final Timers timers;
 
     private final Clock clock;
     private final long originNanos;
 
-    public Context(String nodeName, StoreLayout layout, BrokerOptions options, Clock clock, RandomGenerator random) {
+    public Context(
+            String nodeName,
+            StoreLayout layout,
+            BrokerOptions options,
+            Clock clock,
+            RandomGenerator random,
+            CoreMetrics metrics) {
+        this.metrics = metrics;
         this.nodeName = nodeName;
         this.layout = layout;
         this.options = options;
@@ -33,6 +40,11 @@ public final class Context {
         long origin = clock.getNanos();
         originNanos = origin;
         timers = new Timers(() -> clock.getNanos() - origin);
+    }
+
+    /** Returns the context of one of {@code gatewayCount} gateways, which share the broker's limits equally. */
+    public Context createForGateway(RandomGenerator gatewayRandom, int gatewayCount) {
+        return new Context(nodeName, layout, options.divideGatewayLimits(gatewayCount), clock, gatewayRandom, metrics);
     }
 
     /** Returns the time since this broker started. */

@@ -108,7 +108,7 @@ final class ClientStream implements LinkListener<ClientFrame> {
         Subscription subscription = requested.toBuilder()
                 .setSessionId(principal.qualifySessionId(requested.getSessionId()))
                 .build();
-        gateway.closeSession(subscription.getSessionId());
+        gateway.pools.closeSession(subscription.getSessionId());
         session = new StreamSession(gateway.pools, this, subscription);
         if (isGoingAway) session.stop();
         return null;

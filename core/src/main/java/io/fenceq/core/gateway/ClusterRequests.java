@@ -2,13 +2,13 @@ package io.fenceq.core.gateway;
 
 import io.fenceq.core.monitoring.ActivityHistory;
 import io.fenceq.core.monitoring.BacklogSum;
+import io.fenceq.core.monitoring.Replicas;
 import io.fenceq.core.proto.OwnerReport;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.BrokerInfo;
 import io.fenceq.protocol.v1.Cluster;
 import io.fenceq.protocol.v1.GetClusterRequest;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.protocol.v1.StoreReplica;
 import io.fenceq.store.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,16 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /** Describes the whole cluster from one report per broker. A broker that does not answer is left out of the sums. */
 final class ClusterRequests {
     private final Router router;
-    private final Supplier<List<StoreReplica>> listReplicas;
 
-    ClusterRequests(Router router, Supplier<List<StoreReplica>> listReplicas) {
+    ClusterRequests(Router router) {
         this.router = router;
-        this.listReplicas = listReplicas;
     }
 
     void getCluster(Call call, GetClusterRequest query) {
@@ -53,7 +50,7 @@ final class ClusterRequests {
                 .setShardCount(router.context.layout.getShardCount())
                 .setBacklog(BacklogSum.sumBacklogs(
                         reports.stream().map(OwnerReport::getBacklog).toList()))
-                .addAllReplicas(listReplicas.get())
+                .addAllReplicas(Replicas.describeReplicas(router.membership.getReplicas()))
                 .addAllActivity(ActivityHistory.createSamples(reports.stream()
                         .flatMap(report -> report.getActivityList().stream())
                         .toList()));

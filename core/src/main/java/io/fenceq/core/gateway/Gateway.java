@@ -1,9 +1,11 @@
 package io.fenceq.core.gateway;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.PeerConnector;
+import io.fenceq.core.Role;
 import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
@@ -11,7 +13,7 @@ import io.fenceq.core.common.Admission;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.membership.Membership;
+import io.fenceq.core.membership.ClusterSnapshot;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -19,15 +21,18 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
-import io.fenceq.protocol.v1.StoreReplica;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
-/** The gateway role of a broker: it validates and admits its clients' requests, and takes them to their owners. */
-public final class Gateway {
+/** A gateway validates and admits its clients' requests, and takes them to their owners. */
+public final class Gateway implements Role {
+    /** @param gateways all gateways of the broker, by index */
+    public record Identity(long brokerIncarnation, int index, List<Gateway> gateways) {}
+
     private static final long STREAM_CHECK_INTERVAL = 100 * MILLISECOND;
 
     final RequestValidator validator;
@@ -43,29 +48,51 @@ public final class Gateway {
     private final Polls polls;
     private final Set<ClientStream> streams = new LinkedHashSet<>();
     private final Timers.Timer streamTimer;
-    private AuditListener auditListener = (principal, request, response) -> {};
+    private final Identity identity;
+    private final Executor executor;
+    private final AuditListener auditListener;
     private int nextCallId;
     private boolean isDraining;
 
-    public Gateway(Context context, Membership membership, Supplier<List<StoreReplica>> replicas, PeerConnector peers) {
+    public Gateway(
+            Context context,
+            Identity identity,
+            Executor executor,
+            ClusterSnapshot snapshot,
+            PeerConnector peers,
+            AuditListener auditListener) {
+        this.identity = identity;
+        this.executor = executor;
+        this.auditListener = auditListener;
         this.context = context;
         nextCallId = context.random.nextInt();
         outbox = new FrameWriter.Outbox(context);
         admission = new Admission(
                 context, "the gateway", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         validator = new RequestValidator(context);
-        pools = new WorkerPools(context, membership, peers, outbox);
+        var membership = new KnownMembership(context, identity.brokerIncarnation, snapshot);
+        pools = new WorkerPools(context, membership, identity.index, peers, outbox);
         var directory = new QueueDirectory(context, pools.router);
         queueRequests = new QueueRequests(pools.router, directory);
         taskRequests = new TaskRequests(pools.router, directory, validator);
         taskListings = new TaskListings(directory, taskRequests);
-        clusterRequests = new ClusterRequests(pools.router, replicas);
+        clusterRequests = new ClusterRequests(pools.router);
         polls = new Polls(pools, directory, taskRequests);
         streamTimer = context.timers.create(this::checkStreams);
     }
 
-    /** Calls {@code callback} once. Returns the action to run if the caller disconnects. */
+    /**
+     * Calls {@code callback} once with the response, possibly before returning.
+     *
+     * @return the action to run if the caller disconnects
+     */
     public Runnable submit(Principal principal, Request request, Consumer<Response> callback) {
+        String requestId = request.getLeaseTasks().getRequestId();
+        if (!requestId.isEmpty()) {
+            // One gateway remembers a request ID for the broker, because a retry may come on any connection.
+            int index = Math.floorMod(requestId.hashCode(), identity.gateways.size());
+            if (index != identity.index) return forwardPoll(identity.gateways.get(index), principal, request, callback);
+        }
         if (!Permissions.isOperatorAction(request)) {
             return admitRequest(principal, Permissions.narrowListing(principal, request), callback);
         }
@@ -75,8 +102,17 @@ public final class Gateway {
         });
     }
 
-    public void setAuditListener(AuditListener listener) {
-        auditListener = listener;
+    /** May be called on any thread. */
+    public void publishSnapshot(ClusterSnapshot snapshot) {
+        executor.execute(() -> pools.router.membership.setSnapshot(snapshot));
+    }
+
+    private Runnable forwardPoll(Gateway target, Principal principal, Request request, Consumer<Response> callback) {
+        Consumer<Response> returnResponse = response -> executor.execute(() -> callback.accept(response));
+        var cancellation = new AtomicReference<Runnable>(() -> {});
+        target.executor.execute(() -> cancellation.set(target.submit(principal, request, returnResponse)));
+        return () ->
+                target.executor.execute(() -> requireNonNull(cancellation.get()).run());
     }
 
     private Runnable admitRequest(Principal principal, Request request, Consumer<Response> callback) {
@@ -111,24 +147,24 @@ public final class Gateway {
         return stream;
     }
 
-    /** Closes the stream of a session that has opened another, here or at another gateway. */
-    public void closeSession(long sessionId) {
-        if (pools.findSession(sessionId) instanceof StreamSession session) session.stream.close();
-    }
-
-    public void flush() {
+    @Override
+    public long flush() {
+        context.timers.runDueTimers();
         pools.distributeCredits();
         outbox.flush();
+        return context.toClockNanos(context.timers.getNextDeadlineNanos());
     }
 
+    @Override
     public void startDraining() {
         isDraining = true;
         polls.startDraining();
         streams.forEach(ClientStream::sendGoAway);
     }
 
-    public boolean hasStreams() {
-        return !streams.isEmpty();
+    @Override
+    public boolean isDrained() {
+        return streams.isEmpty();
     }
 
     void removeStream(ClientStream stream) {

@@ -49,7 +49,9 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
                 "broker " + router.context.nodeName + " or the owner " + member.name()
                         + " is saturated, and serves completions before further enqueues");
         writer = new FrameWriter<>(router.outbox, peers.connect(member, this), GatewayFrame.newBuilder());
-        writer.append().setIncarnation(router.membership.getIncarnation());
+        writer.append()
+                .setGatewayId(router.membership.getIncarnation() + router.gatewayIndex)
+                .setGatewayIndex(router.gatewayIndex);
     }
 
     GatewayFrame.Builder append() {

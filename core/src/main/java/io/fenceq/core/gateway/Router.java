@@ -7,7 +7,6 @@ import io.fenceq.core.access.Permissions;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.membership.Membership;
 import io.fenceq.core.proto.Caller;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.ShardRequest;
@@ -62,7 +61,8 @@ final class Router {
     }
 
     final Context context;
-    final Membership membership;
+    final KnownMembership membership;
+    final int gatewayIndex;
     final FrameWriter.Outbox outbox;
     final Listener listener;
 
@@ -76,9 +76,16 @@ final class Router {
     private long nextRequestId;
     private long highestPeerViewVersion;
 
-    Router(Context context, Membership membership, PeerConnector peers, FrameWriter.Outbox outbox, Listener listener) {
+    Router(
+            Context context,
+            KnownMembership membership,
+            int gatewayIndex,
+            PeerConnector peers,
+            FrameWriter.Outbox outbox,
+            Listener listener) {
         this.context = context;
         this.membership = membership;
+        this.gatewayIndex = gatewayIndex;
         this.peers = peers;
         this.outbox = outbox;
         this.listener = listener;
@@ -86,7 +93,7 @@ final class Router {
         retryTimer = context.timers.create(() -> retrySteps(context.getNanos()));
         checkTimer = context.timers.create(this::checkLinks);
         checkTimer.scheduleWithin(CHECK_INTERVAL);
-        membership.addListener(previousView -> applyView());
+        membership.addListener(this::applyView);
     }
 
     /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */

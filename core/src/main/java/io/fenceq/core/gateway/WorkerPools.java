@@ -8,7 +8,6 @@ import io.fenceq.core.PeerConnector;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.membership.Membership;
 import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditReturn;
 import io.fenceq.core.proto.HandOut;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The dispatch half of a gateway: its sessions and pools, and their traffic with every owner. */
 final class WorkerPools implements Router.Listener {
@@ -40,11 +38,16 @@ final class WorkerPools implements Router.Listener {
     private final Timers.Timer maintenanceTimer;
     private long nextId;
 
-    WorkerPools(Context context, Membership membership, PeerConnector peers, FrameWriter.Outbox outbox) {
+    WorkerPools(
+            Context context,
+            KnownMembership membership,
+            int gatewayIndex,
+            PeerConnector peers,
+            FrameWriter.Outbox outbox) {
         this.context = context;
-        router = new Router(context, membership, peers, outbox, this);
+        router = new Router(context, membership, gatewayIndex, peers, outbox, this);
         maintenanceTimer = context.timers.create(this::maintainPools);
-        membership.addListener(previousView -> connectToOwners());
+        membership.addListener(this::connectToOwners);
     }
 
     long createId() {
@@ -81,9 +84,9 @@ final class WorkerPools implements Router.Listener {
         sessionsById.remove(session.id, session);
     }
 
-    @Nullable
-    Session findSession(long sessionId) {
-        return sessionsById.get(sessionId);
+    /** Closes the stream of a session that has opened another, here or at another gateway. */
+    void closeSession(long sessionId) {
+        if (sessionsById.get(sessionId) instanceof StreamSession session) session.stream.close();
     }
 
     /** Asks every owner for notices of the session's leases. */
@@ -152,6 +155,7 @@ final class WorkerPools implements Router.Listener {
             WorkerPool pool = poolsById.get(announcement.getPoolId());
             if (pool != null) pool.setAnnouncedTasks(link, announcement.getTaskCount());
         }
+        for (long sessionId : frame.getMovedSessionIdsList()) closeSession(sessionId);
         for (long probeId : frame.getAnsweredProbeIdsList()) {
             requireNonNull(link.pollsByProbeId.remove(probeId)).onProbeAnswered();
         }

@@ -3,6 +3,7 @@ package io.fenceq.core.membership;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PlacementState;
@@ -10,7 +11,6 @@ import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.Store;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,12 +26,13 @@ public final class Membership {
     private final Store store;
     private final Timers.Timer heartbeatTimer;
     private final List<Consumer<MembershipView>> listeners = new ArrayList<>();
-    private final Map<Long, Member> membersByIncarnation = new HashMap<>();
+    private final List<Consumer<ClusterSnapshot>> snapshotListeners = new ArrayList<>();
     private final Participation participation;
     private final LoadBalancer loadBalancer;
     private Member self;
     private PlacementState state = PlacementState.getDefaultInstance();
     private MembershipView view = new MembershipView(0, List.of());
+    private Map<Long, Member> membersByIncarnation = Map.of();
     private Placement placement = Placement.EMPTY;
     private Set<Member> linkTargets = Set.of();
     private long freshUntilNanos;
@@ -52,6 +53,21 @@ public final class Membership {
         listeners.add(listener);
     }
 
+    /** Calls {@code listener} after each change of the view, and with each heartbeat. */
+    public void addSnapshotListener(Consumer<ClusterSnapshot> listener) {
+        snapshotListeners.add(listener);
+    }
+
+    public ClusterSnapshot takeSnapshot() {
+        return new ClusterSnapshot(
+                view,
+                membersByIncarnation.keySet(),
+                placement,
+                linkTargets,
+                context.toClockNanos(freshUntilNanos),
+                store.getReplicaStatuses());
+    }
+
     public MembershipView getView() {
         return view;
     }
@@ -67,11 +83,6 @@ public final class Membership {
     /** Returns the broker to which placement assigns {@code shard}, or null if the view is empty. */
     public @Nullable Member getOwner(int shard) {
         return placement.getOwner(shard);
-    }
-
-    /** Returns the brokers to which a gateway with workers connects: those that have a shard or may be about to. */
-    public Set<Member> getLinkTargets() {
-        return linkTargets;
     }
 
     public boolean isAssignedHere(int shard) {
@@ -148,7 +159,10 @@ public final class Membership {
                     * MembershipView.getHeartbeatFactor(currentView.members().size());
             freshUntilNanos = Math.max(freshUntilNanos, sentNanos + maxAgeNanos);
             adoptView(currentView);
+            publishSnapshot();
         });
+        // The replicas' statuses also change while the store does not answer.
+        publishSnapshot();
         heartbeatTimer.scheduleWithin(HEARTBEAT_INTERVAL
                 * MembershipView.getHeartbeatFactor(view.members().size()));
     }
@@ -157,8 +171,7 @@ public final class Membership {
         if (newView.version() <= view.version()) return;
         MembershipView previousView = view;
         view = newView;
-        membersByIncarnation.clear();
-        for (Member member : view.members()) membersByIncarnation.put(member.incarnation(), member);
+        membersByIncarnation = Maps.uniqueIndex(view.members(), Member::incarnation);
         Placement previousPlacement = placement;
         placement = placement.computeNext(view.members(), context.layout.getShardCount());
         if (!placement.hasSameOwners(previousPlacement)) loadBalancer.onOwnersChanged();
@@ -169,5 +182,11 @@ public final class Membership {
         if (isMember(self.incarnation()))
             participation.onRegistered(view.members().stream().allMatch(Member::isDraining));
         for (Consumer<MembershipView> listener : listeners) listener.accept(previousView);
+        publishSnapshot();
+    }
+
+    private void publishSnapshot() {
+        ClusterSnapshot snapshot = takeSnapshot();
+        for (Consumer<ClusterSnapshot> listener : snapshotListeners) listener.accept(snapshot);
     }
 }

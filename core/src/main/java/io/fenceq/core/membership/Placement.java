@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * withholds the shard's step, the shard is placed as if no joining or stopping broker were there. See
  * journal/placement.md.
  */
-final class Placement {
+public final class Placement {
     /** A broker takes its shards, and hands them over, in up to this many steps. */
     static final int STEP_COUNT = 16;
 
@@ -64,8 +64,7 @@ final class Placement {
     }
 
     /** Returns null if there are no members. */
-    @Nullable
-    Member getOwner(int shard) {
+    public @Nullable Member getOwner(int shard) {
         return ownersByShard.length == 0 ? null : ownersByShard[shard];
     }
 

@@ -16,24 +16,27 @@ import io.fenceq.protocol.LinkListener;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 
 /** The owner's end of one gateway's link. */
 final class GatewayConnection implements LinkListener<GatewayFrame> {
     private final Owner owner;
     private final FrameWriter<OwnerFrame, OwnerFrame.Builder> writer;
-    private final LongConsumer onSessionResumed;
     private final Map<Long, Subscriber> subscribersByPoolId = new LinkedHashMap<>();
     private final Map<Long, PendingPull> pullsById = new LinkedHashMap<>();
+    private long gatewayId;
     private long incarnation;
     private boolean isRegistered;
 
-    GatewayConnection(Owner owner, Link<OwnerFrame> link, LongConsumer onSessionResumed) {
+    GatewayConnection(Owner owner, Link<OwnerFrame> link) {
         this.owner = owner;
-        this.onSessionResumed = onSessionResumed;
         writer = new FrameWriter<>(owner.outbox, link, OwnerFrame.newBuilder());
     }
 
+    long getGatewayId() {
+        return gatewayId;
+    }
+
+    /** Returns the incarnation of the gateway's broker. */
     long getIncarnation() {
         return incarnation;
     }
@@ -58,9 +61,10 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
 
     @Override
     public void onFrame(GatewayFrame frame) {
-        if (frame.hasIncarnation()) {
-            incarnation = frame.getIncarnation();
-            owner.addConnection(incarnation, this);
+        if (frame.hasGatewayId()) {
+            gatewayId = frame.getGatewayId();
+            incarnation = gatewayId - frame.getGatewayIndex();
+            owner.addConnection(this);
             isRegistered = true;
         }
         for (PoolSubscription pool : frame.getSubscriptionsList()) {
@@ -90,7 +94,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
             owner.dispatcher.unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));
         }
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
-        for (long sessionId : frame.getResumedSessionIdsList()) onSessionResumed.accept(sessionId);
+        for (long sessionId : frame.getResumedSessionIdsList()) owner.reportMovedSession(sessionId, this);
         if (frame.getPing()) append();
     }
 
@@ -104,7 +108,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         List.copyOf(pullsById.values()).forEach(PendingPull::withdraw);
         subscribersByPoolId.values().forEach(owner.dispatcher::unsubscribe);
         subscribersByPoolId.clear();
-        if (isRegistered) owner.removeConnection(incarnation);
+        if (isRegistered) owner.removeConnection(gatewayId);
         isRegistered = false;
     }
 

@@ -21,7 +21,6 @@ import io.fenceq.core.shard.ShardResources;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.Backlog;
-import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,7 +30,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** The owner role of a broker: it holds the shards that placement assigns to it, and serves all gateways from them. */
 public final class Owner {
@@ -47,7 +45,8 @@ public final class Owner {
     final FrameWriter.Outbox outbox;
 
     private final Map<Integer, AssignedShard> shardsById = new LinkedHashMap<>();
-    private final Map<Long, GatewayConnection> connectionsByIncarnation = new TreeMap<>();
+    private final Map<Long, GatewayConnection> connectionsByGatewayId = new TreeMap<>();
+    private final Map<Long, GatewayConnection> localConnectionsByGatewayId = new TreeMap<>();
     private final Set<Long> interruptedSessionIds = new HashSet<>();
     private final Set<Long> interruptedGateways = new HashSet<>();
     private final Timers.Timer noticeTimer;
@@ -70,9 +69,8 @@ public final class Owner {
         membership.addListener(this::applyPlacement);
     }
 
-    /** {@code onSessionResumed} receives the sessions that have reconnected to that gateway. */
-    public LinkListener<GatewayFrame> acceptGateway(Link<OwnerFrame> link, LongConsumer onSessionResumed) {
-        return new GatewayConnection(this, link, onSessionResumed);
+    public LinkListener<GatewayFrame> acceptGateway(Link<OwnerFrame> link) {
+        return new GatewayConnection(this, link);
     }
 
     public void flush() {
@@ -108,16 +106,20 @@ public final class Owner {
         }
     }
 
-    void addConnection(long incarnation, GatewayConnection connection) {
-        GatewayConnection previous = connectionsByIncarnation.get(incarnation);
+    void addConnection(GatewayConnection connection) {
+        long gatewayId = connection.getGatewayId();
+        GatewayConnection previous = connectionsByGatewayId.get(gatewayId);
         if (previous != null) previous.close();
-        connectionsByIncarnation.put(incarnation, connection);
+        connectionsByGatewayId.put(gatewayId, connection);
+        if (connection.getIncarnation() == membership.getIncarnation())
+            localConnectionsByGatewayId.put(gatewayId, connection);
         membership.extendStandby();
     }
 
-    void removeConnection(long incarnation) {
-        connectionsByIncarnation.remove(incarnation);
-        interruptedGateways.add(incarnation);
+    void removeConnection(long gatewayId) {
+        connectionsByGatewayId.remove(gatewayId);
+        localConnectionsByGatewayId.remove(gatewayId);
+        interruptedGateways.add(gatewayId);
         noticeTimer.scheduleWithin(NOTICE_DELAY);
     }
 
@@ -126,9 +128,16 @@ public final class Owner {
         noticeTimer.scheduleWithin(NOTICE_DELAY);
     }
 
+    /** Tells this broker's gateways that a session has reconnected to the gateway of {@code source}. */
+    void reportMovedSession(long sessionId, GatewayConnection source) {
+        for (GatewayConnection connection : localConnectionsByGatewayId.values()) {
+            if (connection != source) connection.append().addMovedSessionIds(sessionId);
+        }
+    }
+
     /** The owner does not know where a session is connected. */
     void broadcastNotice(SessionNotice notice) {
-        for (GatewayConnection connection : connectionsByIncarnation.values())
+        for (GatewayConnection connection : connectionsByGatewayId.values())
             connection.append().addNotices(notice);
     }
 
@@ -171,13 +180,15 @@ public final class Owner {
                 shardsById.get(id).verifyOwnership();
             }
         }
-        for (Member member : previousView.members()) {
-            GatewayConnection connection = connectionsByIncarnation.get(member.incarnation());
-            if (connection != null && !membership.isMember(member.incarnation())) connection.close();
-        }
-        // A gateway that is cut off from the store learns from these frames that its view is outdated.
-        for (GatewayConnection connection : List.copyOf(connectionsByIncarnation.values())) {
-            if (!membership.isMember(connection.getIncarnation())) connection.append();
+        for (GatewayConnection connection : List.copyOf(connectionsByGatewayId.values())) {
+            long incarnation = connection.getIncarnation();
+            if (membership.isMember(incarnation)) continue;
+            if (previousView.members().stream().anyMatch(member -> member.incarnation() == incarnation)) {
+                connection.close();
+            } else {
+                // A gateway that is cut off from the store learns from this frame that its view is outdated.
+                connection.append();
+            }
         }
     }
 }

@@ -32,8 +32,8 @@ final class PendingPull implements LeaseGrant {
     }
 
     @Override
-    public long getGatewayIncarnation() {
-        return subscriber.connection.getIncarnation();
+    public long getGatewayId() {
+        return subscriber.connection.getGatewayId();
     }
 
     @Override

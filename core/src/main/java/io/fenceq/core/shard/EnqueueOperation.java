@@ -54,7 +54,7 @@ final class EnqueueOperation extends RequestOperation {
                     partition,
                     requireTask(rowKeys.forTask(partition.getQueueId(), task.getTaskKey())),
                     rowKeys.digestContent(task.getOrderingKey(), task.getPayload()),
-                    getCallId(i),
+                    request.getCallIds(i),
                     task.hasDeduplication()
                             ? requireDeduplication(rowKeys.forDeduplication(
                                     partition.getQueueId(),

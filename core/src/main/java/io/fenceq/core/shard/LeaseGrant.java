@@ -7,7 +7,7 @@ import io.fenceq.core.proto.Pull;
 public interface LeaseGrant {
     Pull getPull();
 
-    long getGatewayIncarnation();
+    long getGatewayId();
 
     /** Returns the broker time at which the credits arrived. */
     long getArrivalNanos();

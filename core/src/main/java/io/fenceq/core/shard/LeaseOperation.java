@@ -74,7 +74,7 @@ final class LeaseOperation extends Operation {
     private void startAttempt(TaskRow task) {
         long waitedNanos = shard.context.getNanos() - grant.getArrivalNanos();
         shard.lifecycle.startAttempt(task, grant.getPull());
-        task.gatewayIncarnation = grant.getGatewayIncarnation();
+        task.gatewayId = grant.getGatewayId();
         HandOut handOut = HandOut.newBuilder()
                 .setPullId(grant.getPull().getPullId())
                 .setShard(shard.getId())

@@ -44,7 +44,7 @@ final class ReceiptOperation extends RequestOperation {
         } else if (task.record.getTaskId() != receipt.taskId() || task.record.getAttempt() != receipt.attempt()) {
             rejectStale(ErrorCode.STALE_ATTEMPT, "is superseded by attempt=" + task.record.getAttempt());
         } else if (outcome == getRequestedOutcome() && outcome != Outcome.OPEN) {
-            replyWithOutcome(!isOwnEffect(task.record.getCompletionCallId(), getCallId(0)));
+            replyWithOutcome(!isOwnEffect(task.record.getCompletionCallId(), request.getCallIds(0)));
         } else if (outcome != Outcome.OPEN) {
             rejectStale(ErrorCode.STALE_ATTEMPT, "has ended; the task is " + task.getState());
         } else if (task.record.getLeaseSecret() != receipt.secret()) {
@@ -70,7 +70,7 @@ final class ReceiptOperation extends RequestOperation {
 
     private void endAttempt(TaskRow task) {
         switch (getRequestedOutcome()) {
-            case COMPLETED -> shard.lifecycle.completeAttempt(this, task, getCallId(0));
+            case COMPLETED -> shard.lifecycle.completeAttempt(this, task, request.getCallIds(0));
             case FAILED -> shard.lifecycle.failAttempt(this, task, clientRequest.getFailTask());
             default ->
                 shard.lifecycle.releaseAttempt(

@@ -21,11 +21,6 @@ abstract class RequestOperation extends Operation {
         this.responder = responder;
     }
 
-    /** Returns the ID of a completion, or of an enqueue's task at {@code index}. A broker of release 0.1.0 sends none. */
-    final int getCallId(int index) {
-        return index < request.getCallIdsCount() ? request.getCallIds(index) : 0;
-    }
-
     /** Returns whether {@code storedCallId} was stored by an earlier try of the call {@code callId}. */
     final boolean isOwnEffect(int storedCallId, int callId) {
         return request.getIsInDoubt() && storedCallId == callId;

@@ -79,7 +79,7 @@ final class TaskDeadlines {
 
     void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
         for (TaskRow task : leases) {
-            if (sessionIds.contains(task.record.getSessionId()) || gateways.contains(task.gatewayIncarnation)) {
+            if (sessionIds.contains(task.record.getSessionId()) || gateways.contains(task.gatewayId)) {
                 sendLeaseNotice(task);
             }
         }

@@ -37,7 +37,7 @@ final class TaskRow extends Row {
     boolean isFromStore;
 
     /** The gateway through which this tenure handed out the latest attempt. */
-    long gatewayIncarnation;
+    long gatewayId;
 
     private TaskRecord storedRecord = TaskRecord.getDefaultInstance();
     private @Nullable List<Operation> bodyWaiters;

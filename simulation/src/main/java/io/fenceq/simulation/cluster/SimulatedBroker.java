@@ -2,10 +2,15 @@ package io.fenceq.simulation.cluster;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 
+import com.google.common.collect.ImmutableList;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerOptions;
 import io.fenceq.core.Clock;
+import io.fenceq.core.GatewayThread;
+import io.fenceq.core.PeerConnector;
+import io.fenceq.core.Role;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.gateway.Gateway;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -17,20 +22,26 @@ import io.fenceq.simulation.runtime.Network;
 import io.fenceq.simulation.runtime.Node;
 import io.fenceq.simulation.runtime.Scheduler;
 import io.fenceq.store.Member;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** One run of one broker process: the production core, flushed as its event loop would. */
+/** One run of one broker process: the production core and gateways, flushed as their event loops would. */
 public final class SimulatedBroker {
     /** The share of events after which more input arrives before the flush, as in a busy event loop. */
     private static final double DEFERRED_FLUSH_RATE = 0.3;
 
     private static final long MAX_FLUSH_DELAY_NANOS = 300_000;
 
+    private static final int MAX_GATEWAY_COUNT = 2;
+
     private final Scheduler scheduler;
     private final Checkers checkers;
     private final Node node;
     private final BrokerCore core;
+    private final List<Gateway> gateways;
+    private final List<Role> roles;
     private long wakeUpNanos = Long.MAX_VALUE;
     private boolean isFlushDeferred;
     private boolean isDraining;
@@ -56,13 +67,22 @@ public final class SimulatedBroker {
                 options,
                 clock,
                 scheduler.getRandom().split(),
-                cluster.getStore().connect(node),
-                (member, listener) -> cluster.getNetwork()
-                        .connect(
-                                brokerNode,
-                                member.name(),
-                                () -> cluster.getBroker(member.name()).getPeerServer(),
-                                listener));
+                cluster.getStore().connect(node));
+        PeerConnector peers = (member, listener) -> cluster.getNetwork()
+                .connect(
+                        brokerNode,
+                        member.name(),
+                        () -> cluster.getBroker(member.name()).getPeerServer(),
+                        listener);
+        List<GatewayThread> threads = Stream.generate(() -> new GatewayThread(
+                        new ThreadHandOff(scheduler, brokerNode),
+                        peers,
+                        scheduler.getRandom().split()))
+                .limit(scheduler.getRandom().nextInt(1, MAX_GATEWAY_COUNT + 1))
+                .toList();
+        gateways =
+                core.createGateways(new ThreadHandOff(scheduler, node), threads, (principal, request, response) -> {});
+        roles = ImmutableList.<Role>builder().addAll(gateways).add(core).build();
         node.setAfterEvent(this::finishEvent);
         node.schedule(0, () -> {});
     }
@@ -78,7 +98,7 @@ public final class SimulatedBroker {
     /** Drains the broker, which exits when it has drained. */
     public void stopGracefully() {
         node.run(() -> {
-            if (!isDraining) core.startDraining();
+            if (!isDraining) roles.forEach(Role::startDraining);
             isDraining = true;
         });
     }
@@ -93,7 +113,7 @@ public final class SimulatedBroker {
         node.run(() -> {
             scheduler.trace(() -> node.getName() + " <- " + clientName + " " + Network.formatMessage(request));
             Consumer<Response> check = checkers.observeRequest(clientName, request);
-            core.submit(Principal.ANONYMOUS, request, response -> {
+            drawGateway().submit(Principal.ANONYMOUS, request, response -> {
                 scheduler.trace(() -> node.getName() + " -> " + clientName + " " + Network.formatMessage(response));
                 check.accept(response);
                 checkInvariant(result.complete(response), "%s was answered twice", request);
@@ -106,11 +126,21 @@ public final class SimulatedBroker {
         return new Network.Server<>(
                 node,
                 (clientName, link) -> checkers.observeStream(
-                        clientName, link, clientLink -> core.acceptClient(Principal.ANONYMOUS, clientLink)));
+                        clientName, link, clientLink -> drawGateway().acceptClient(Principal.ANONYMOUS, clientLink)));
     }
 
     private Network.Server<GatewayFrame, OwnerFrame> getPeerServer() {
         return new Network.Server<>(node, (clientName, link) -> core.acceptPeer(link));
+    }
+
+    private Gateway drawGateway() {
+        return gateways.get(scheduler.getRandom().nextInt(gateways.size()));
+    }
+
+    private long flushRoles() {
+        long deadlineNanos = Long.MAX_VALUE;
+        for (Role role : roles) deadlineNanos = Math.min(deadlineNanos, role.flush());
+        return deadlineNanos;
     }
 
     private void finishEvent() {
@@ -120,8 +150,8 @@ public final class SimulatedBroker {
             node.schedule(scheduler.getRandom().nextLong(MAX_FLUSH_DELAY_NANOS), () -> isFlushDeferred = false);
             return;
         }
-        long deadlineNanos = core.flush();
-        if (isDraining && core.isDrained()) {
+        long deadlineNanos = flushRoles();
+        if (isDraining && roles.stream().allMatch(Role::isDrained)) {
             scheduler.trace(() -> node.getName() + " has drained");
             node.kill();
         } else if (deadlineNanos < wakeUpNanos) {

@@ -2,9 +2,10 @@ package io.fenceq.broker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.fenceq.core.BrokerCore;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.gateway.Gateway;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
@@ -13,49 +14,35 @@ import io.fenceq.protocol.v1.Response;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the event loops of client connections to the core thread. */
-final class CoreAccess {
+/** Takes calls to the gateway that runs on their connection's event loop. */
+final class GatewayAccess {
     static final Problem STORE_NOT_REACHED =
             Problems.create(ErrorCode.UNAVAILABLE, "the broker has not reached the store yet");
     static final Problem STOPPING = Problems.create(ErrorCode.UNAVAILABLE, "the broker is stopping");
 
-    /** {@code toCore} is for use on one client event loop, and {@code fromCore} on the core thread. */
-    record HandOff(Executor toCore, Executor fromCore) {}
-
     final AccessControl accessControl;
 
-    private final CoreLoop coreLoop;
-    private final Map<EventExecutor, HandOff> handOffsByEventLoop = new HashMap<>();
+    private final Map<EventLoop, RoleLoop<Gateway>> gatewayLoopsByEventLoop;
     private volatile boolean isStopping;
 
-    CoreAccess(CoreLoop coreLoop, EventLoopGroup clientLoops, AccessControl accessControl) {
+    GatewayAccess(List<RoleLoop<Gateway>> gatewayLoops, AccessControl accessControl) {
         this.accessControl = accessControl;
-        this.coreLoop = coreLoop;
-        for (EventExecutor clientLoop : clientLoops) {
-            handOffsByEventLoop.put(
-                    clientLoop,
-                    new HandOff(
-                            new TaskBatcher((EventLoop) clientLoop, coreLoop),
-                            new TaskBatcher(coreLoop.getEventLoop(), clientLoop)));
-        }
+        gatewayLoopsByEventLoop = Maps.uniqueIndex(gatewayLoops, RoleLoop::getEventLoop);
     }
 
-    HandOff getHandOff(ServiceRequestContext context) {
-        return requireNonNull(handOffsByEventLoop.get(context.eventLoop().withoutContext()));
+    RoleLoop<Gateway> getGatewayLoop(ServiceRequestContext context) {
+        return requireNonNull(gatewayLoopsByEventLoop.get(context.eventLoop().withoutContext()));
     }
 
-    /** Returns the core, or null with {@link #getUnavailableProblem} as the reason. Core thread only. */
+    /** Returns the gateway for a new stream, or null with {@link #getUnavailableProblem} as the reason. */
     @Nullable
-    BrokerCore getAvailableCore() {
-        return isStopping ? null : coreLoop.getCore();
+    Gateway getAvailableGateway(RoleLoop<Gateway> loop) {
+        return isStopping ? null : loop.getRole();
     }
 
     Problem getUnavailableProblem() {
@@ -73,8 +60,8 @@ final class CoreAccess {
      */
     CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
         Principal principal = accessControl.getPrincipal(context);
-        UnaryCall call = new UnaryCall(getHandOff(context), principal);
-        call.handOff.toCore().execute(() -> call.submitInCore(request));
+        UnaryCall call = new UnaryCall(getGatewayLoop(context), principal);
+        call.loop.runInRole(() -> call.submitToGateway(request));
 
         // Armeria ends the requests of a closed HTTP/1 connection a second late, in which they could lease tasks.
         Channel channel = requireNonNull(context.log().partial().channel());
@@ -88,45 +75,43 @@ final class CoreAccess {
     }
 
     private final class UnaryCall {
-        final HandOff handOff;
+        final RoleLoop<Gateway> loop;
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final Principal principal;
-        private boolean isCancelled;
+        private boolean isEnded;
 
-        /** Core thread only; null once the core has answered. */
+        /** Null until the call is submitted. */
         private @Nullable Runnable cancellation;
 
-        UnaryCall(HandOff handOff, Principal principal) {
+        UnaryCall(RoleLoop<Gateway> loop, Principal principal) {
             this.principal = principal;
-            this.handOff = handOff;
+            this.loop = loop;
         }
 
-        void submitInCore(Request request) {
-            BrokerCore core = coreLoop.getCore();
-            if (core == null) {
-                respondInCore(
-                        Response.newBuilder().setProblem(STORE_NOT_REACHED).build());
+        void submitToGateway(Request request) {
+            Gateway gateway = loop.getRole();
+            if (gateway == null) {
+                respond(Response.newBuilder().setProblem(STORE_NOT_REACHED).build());
             } else {
-                cancellation = core.submit(principal, request, this::respondInCore);
+                cancellation = gateway.submit(principal, request, this::respond);
             }
         }
 
-        private void respondInCore(Response result) {
-            cancellation = null;
+        private void respond(Response result) {
+            isEnded = true;
             // A poll can wait for longer than its token is valid. Other responses must still tell what was applied.
             Problem revocation = result.hasLeaseTasks() ? accessControl.findRevocation(principal) : null;
             Response checkedResult = revocation == null
                     ? result
                     : Response.newBuilder().setProblem(revocation).build();
-            handOff.fromCore().execute(() -> response.complete(checkedResult));
+            // The future's callbacks may submit further calls, which must not run inside the gateway.
+            loop.getEventLoop().execute(() -> response.complete(checkedResult));
         }
 
         void cancelIfPending() {
-            if (response.isDone() || isCancelled) return;
-            isCancelled = true;
-            handOff.toCore().execute(() -> {
-                if (cancellation != null) cancellation.run();
-            });
+            if (isEnded || cancellation == null) return;
+            isEnded = true;
+            loop.execute(cancellation);
         }
     }
 }

@@ -2,8 +2,8 @@ package io.fenceq.broker;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.fenceq.core.BrokerCore;
 import io.fenceq.core.Clock;
+import io.fenceq.core.Role;
 import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
@@ -14,25 +14,27 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread of the {@link BrokerCore}. Every call into the core goes through {@link #runInCore}, which flushes the core
- * at the end of the event loop iteration and treats an exception as fatal.
+ * Runs one {@link Role} on an event loop. Every call into the role goes through {@link #runInRole}, which flushes it at
+ * the end of the event loop iteration and treats an exception as fatal.
  */
-final class CoreLoop implements Executor, Clock {
-    private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-core");
+final class RoleLoop<R extends Role> implements Executor {
+    private final EventLoop eventLoop;
+    private final Clock clock;
     private final Consumer<Throwable> onFatalError;
-    private final long originNanos = System.nanoTime();
-    private final Runnable flushTask = this::flushCore;
+    private final Runnable flushTask = this::flushRole;
     private final Runnable timerTask = this::handleTimer;
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
 
-    private @Nullable BrokerCore core;
+    private @Nullable R role;
     private @Nullable Future<?> timer;
     private long timerDeadlineNanos;
     private boolean isFlushScheduled;
     private boolean isDraining;
     private boolean isStopped;
 
-    CoreLoop(Consumer<Throwable> onFatalError) {
+    RoleLoop(EventLoop eventLoop, Clock clock, Consumer<Throwable> onFatalError) {
+        this.eventLoop = eventLoop;
+        this.clock = clock;
         this.onFatalError = onFatalError;
     }
 
@@ -42,18 +44,23 @@ final class CoreLoop implements Executor, Clock {
 
     /** Returns null until the store has been reached. Only for tasks that this class runs. */
     @Nullable
-    BrokerCore getCore() {
-        return core;
+    R getRole() {
+        return role;
     }
 
-    void setCore(BrokerCore core) {
-        this.core = core;
+    void setRole(R role) {
+        this.role = role;
     }
 
-    /** Runs {@code task} on the core thread; may be called on any thread. */
+    /** Runs {@code task} on the role's thread; may be called on any thread. */
     @Override
     public void execute(Runnable task) {
-        if (!eventLoop.isShuttingDown()) eventLoop.execute(() -> runInCore(task));
+        if (!eventLoop.isShuttingDown()) eventLoop.execute(() -> runInRole(task));
+    }
+
+    /** Runs {@code task} once the role has sent the output of all earlier calls; must be called on the role's thread. */
+    void executeAfterFlush(Runnable task) {
+        EventLoops.runAfterIteration(eventLoop, () -> runInRole(task));
     }
 
     <T> CompletableFuture<T> supplyAsync(Supplier<T> supplier) {
@@ -62,8 +69,8 @@ final class CoreLoop implements Executor, Clock {
         return result;
     }
 
-    /** Runs {@code task} now; must be called on the core thread. */
-    void runInCore(Runnable task) {
+    /** Runs {@code task} now; must be called on the role's thread. */
+    void runInRole(Runnable task) {
         if (isStopped) return;
         scheduleFlush();
         try {
@@ -74,28 +81,18 @@ final class CoreLoop implements Executor, Clock {
     }
 
     /** Starts the hand-over of shards and streams; may be called on any thread. The future completes at its end. */
-    CompletableFuture<Boolean> drainCore() {
+    CompletableFuture<Boolean> drainRole() {
         execute(() -> {
             isDraining = true;
-            if (core == null) drained.complete(true);
-            else core.startDraining();
+            if (role == null) drained.complete(true);
+            else role.startDraining();
         });
         return drained;
     }
 
-    /** Ignores all further events; must be called on the core thread. */
-    void stopCore() {
-        isStopped = true;
-    }
-
-    @Override
-    public long getNanos() {
-        return System.nanoTime() - originNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return System.currentTimeMillis();
+    /** Returns once the role ignores all further events; must be called on another thread. */
+    void stopRole() {
+        eventLoop.submit(() -> isStopped = true).awaitUninterruptibly();
     }
 
     private void scheduleFlush() {
@@ -104,12 +101,12 @@ final class CoreLoop implements Executor, Clock {
         EventLoops.runAfterIteration(eventLoop, flushTask);
     }
 
-    private void flushCore() {
+    private void flushRole() {
         isFlushScheduled = false;
-        if (core == null || isStopped) return;
+        if (role == null || isStopped) return;
         try {
-            setTimer(core.flush());
-            if (isDraining && core.isDrained()) drained.complete(true);
+            setTimer(role.flush());
+            if (isDraining && role.isDrained()) drained.complete(true);
         } catch (Throwable cause) {
             handleFatalError(cause);
         }
@@ -122,7 +119,7 @@ final class CoreLoop implements Executor, Clock {
             timer.cancel(false);
         }
         timerDeadlineNanos = deadlineNanos;
-        timer = eventLoop.schedule(timerTask, deadlineNanos - getNanos(), NANOSECONDS);
+        timer = eventLoop.schedule(timerTask, deadlineNanos - clock.getNanos(), NANOSECONDS);
     }
 
     private void handleTimer() {

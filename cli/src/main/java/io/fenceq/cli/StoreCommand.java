@@ -79,6 +79,12 @@ final class StoreCommand implements Callable<Integer> {
     @Option(names = "--memory-mib", paramLabel = "MIB", description = "The memory for caches and write buffers.")
     int memoryMebibytes = (int) (StorageResources.DEFAULT_MEMORY_BUDGET_BYTES >> 20);
 
+    @Option(
+            names = "--disk-mib",
+            paramLabel = "MIB",
+            description = "The share of a shared disk for --data-dir. 0 is the whole disk.")
+    int diskMebibytes;
+
     @Mixin
     StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
 
@@ -114,6 +120,7 @@ final class StoreCommand implements Callable<Integer> {
                 .withGroupCount(groupCount)
                 .withReplicaSet(ReplicaSet.parseText(replicaSet))
                 .withMemoryBudgetBytes((long) memoryMebibytes << 20)
+                .withDiskQuotaBytes((long) diskMebibytes << 20)
                 .withWriteTimeouts(timeouts.rate, timeouts.timeoutMillis);
         return listenAddress == null ? options : options.withListenAddress(listenAddress);
     }

@@ -13,25 +13,33 @@ import java.nio.file.Path;
 
 /** A store node's exclusive use of its directory. */
 final class DataDirectory implements AutoCloseable {
-    /** Space is low below this size, which leaves room for compactions, or below a fraction of a small disk. */
-    private static final long LOW_SPACE_BYTES = 2L << 30;
+    /** The reserve for the log's growth and for flushes, unless {@link #BASE_RESERVE_FRACTION} of the disk is less. */
+    private static final long BASE_RESERVE_BYTES = 2L << 30;
 
-    private static final double LOW_SPACE_FRACTION = 0.1;
+    private static final double BASE_RESERVE_FRACTION = 0.1;
+
+    /** What the running compactions write before they delete their inputs. It is never more than all rows. */
+    private static final long MAX_COMPACTION_BYTES = 4L << 30;
+
+    /** A drain writes new versions and tombstones, which take this fraction of the rows until they are compacted. */
+    private static final double DRAIN_RESERVE_FRACTION = 0.1;
 
     private final File directory;
+    private final long quotaBytes;
     private final FileChannel lockFile;
     private final Path recoveryLockFile;
     private volatile boolean isRecoveryLocked;
 
-    private DataDirectory(File directory, FileChannel lockFile) {
+    private DataDirectory(File directory, long quotaBytes, FileChannel lockFile) {
         this.directory = directory;
+        this.quotaBytes = quotaBytes;
         this.lockFile = lockFile;
         recoveryLockFile = directory.toPath().resolve("recovery-lock");
         isRecoveryLocked = Files.exists(recoveryLockFile);
     }
 
     /** Creates {@code path} if necessary. The lock ends with {@link #close} or with the process. */
-    static DataDirectory lock(Path path) throws IOException {
+    static DataDirectory lock(Path path, long quotaBytes) throws IOException {
         FileChannel lockFile;
         try {
             lockFile = FileChannel.open(Files.createDirectories(path).resolve("lock"), CREATE, WRITE);
@@ -42,7 +50,7 @@ final class DataDirectory implements AutoCloseable {
             lockFile.close();
             throw new IOException("another store node is using the data directory " + path);
         }
-        return new DataDirectory(path.toFile(), lockFile);
+        return new DataDirectory(path.toFile(), quotaBytes, lockFile);
     }
 
     private static boolean tryLock(FileChannel file) throws IOException {
@@ -70,12 +78,23 @@ final class DataDirectory implements AutoCloseable {
     }
 
     DiskSpace getDiskSpace() {
-        return new DiskSpace(directory.getUsableSpace(), directory.getTotalSpace());
+        long freeBytes = directory.getUsableSpace();
+        long totalBytes = directory.getTotalSpace();
+        if (quotaBytes == StoreNodeOptions.NO_DISK_QUOTA) return new DiskSpace(freeBytes, totalBytes);
+        // A file that is deleted meanwhile counts as empty.
+        long usedBytes = 0;
+        for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(directory)) usedBytes += file.length();
+        return new DiskSpace(
+                Math.max(0, Math.min(freeBytes, quotaBytes - usedBytes)), Math.min(totalBytes, quotaBytes));
     }
 
-    boolean isSpaceLow() {
-        return directory.getUsableSpace()
-                < Math.min(LOW_SPACE_BYTES, (long) (LOW_SPACE_FRACTION * directory.getTotalSpace()));
+    /** Returns whether the free space is only enough to drain a backlog in table files of {@code rowBytes}. */
+    boolean isSpaceLow(long rowBytes) {
+        DiskSpace space = getDiskSpace();
+        return space.freeBytes()
+                < Math.min(BASE_RESERVE_BYTES, BASE_RESERVE_FRACTION * space.totalBytes())
+                        + Math.min(MAX_COMPACTION_BYTES, rowBytes)
+                        + DRAIN_RESERVE_FRACTION * rowBytes;
     }
 
     @Override

@@ -74,7 +74,7 @@ public final class StoreNode implements AutoCloseable {
     private void openResources(StoreNodeOptions options, TransportSecurity security, Consumer<Throwable> onFatalError)
             throws IOException {
         Path path = options.dataDirectory();
-        DataDirectory directory = addResource(DataDirectory.lock(path));
+        DataDirectory directory = addResource(DataDirectory.lock(path, options.diskQuotaBytes()));
         StorageResources storage =
                 addResource(new StorageResources(options.memoryBudgetBytes(), options.groupCount(), path));
         List<GroupStateMachine> states = new ArrayList<>();
@@ -212,7 +212,9 @@ public final class StoreNode implements AutoCloseable {
 
         @Override
         public boolean isSpaceLow() {
-            return directory.isSpaceLow();
+            return directory.isSpaceLow(states.stream()
+                    .mapToLong(GroupStateMachine::getTableFileBytes)
+                    .sum());
         }
     }
 }

@@ -19,6 +19,7 @@ import java.util.TreeMap;
  * @param shardCount fixed at initialization, and equal on all nodes
  * @param groupCount the number of Raft groups; fixed at initialization, and equal on all nodes
  * @param replicaSet the part of the store that these nodes hold; fixed at initialization
+ * @param diskQuotaBytes the data directory's share of its disk, or {@link #NO_DISK_QUOTA}
  */
 public record StoreNodeOptions(
         Path dataDirectory,
@@ -29,11 +30,14 @@ public record StoreNodeOptions(
         int groupCount,
         ReplicaSet replicaSet,
         long memoryBudgetBytes,
+        long diskQuotaBytes,
         WriteTimeouts writeTimeouts) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
 
     /** More groups apply commits in parallel, but each has its own fsyncs and messages (journal/transport.md). */
     public static final int DEFAULT_GROUP_COUNT = 1;
+
+    public static final long NO_DISK_QUOTA = 0;
 
     private static final int MAX_GROUP_COUNT = 64;
 
@@ -47,6 +51,8 @@ public record StoreNodeOptions(
         }
         requireRange("shardCount", shardCount, ReplicaSet.IDENTITY_SHARD);
         requireRange("groupCount", groupCount, MAX_GROUP_COUNT);
+        if (diskQuotaBytes < 0)
+            throw new IllegalArgumentException("diskQuotaBytes must not be negative: " + diskQuotaBytes);
     }
 
     public static StoreNodeOptions of(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
@@ -59,6 +65,7 @@ public record StoreNodeOptions(
                 DEFAULT_GROUP_COUNT,
                 ReplicaSet.SINGLE,
                 StorageResources.DEFAULT_MEMORY_BUDGET_BYTES,
+                NO_DISK_QUOTA,
                 WriteTimeouts.NONE);
     }
 
@@ -72,6 +79,7 @@ public record StoreNodeOptions(
                 groupCount,
                 replicaSet,
                 memoryBudgetBytes,
+                diskQuotaBytes,
                 writeTimeouts);
     }
 
@@ -85,6 +93,7 @@ public record StoreNodeOptions(
                 groupCount,
                 replicaSet,
                 memoryBudgetBytes,
+                diskQuotaBytes,
                 writeTimeouts);
     }
 
@@ -98,6 +107,7 @@ public record StoreNodeOptions(
                 count,
                 replicaSet,
                 memoryBudgetBytes,
+                diskQuotaBytes,
                 writeTimeouts);
     }
 
@@ -111,6 +121,7 @@ public record StoreNodeOptions(
                 groupCount,
                 set,
                 memoryBudgetBytes,
+                diskQuotaBytes,
                 writeTimeouts);
     }
 
@@ -123,6 +134,21 @@ public record StoreNodeOptions(
                 shardCount,
                 groupCount,
                 replicaSet,
+                bytes,
+                diskQuotaBytes,
+                writeTimeouts);
+    }
+
+    public StoreNodeOptions withDiskQuotaBytes(long bytes) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                addressByNodeName,
+                listenAddress,
+                shardCount,
+                groupCount,
+                replicaSet,
+                memoryBudgetBytes,
                 bytes,
                 writeTimeouts);
     }
@@ -138,6 +164,7 @@ public record StoreNodeOptions(
                 groupCount,
                 replicaSet,
                 memoryBudgetBytes,
+                diskQuotaBytes,
                 new WriteTimeouts(rate, timeoutMillis));
     }
 

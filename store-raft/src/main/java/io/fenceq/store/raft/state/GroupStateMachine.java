@@ -73,6 +73,11 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         }
     }
 
+    /** Returns the size of the rows on disk, or 0 during a restore. Any thread may call it. */
+    public long getTableFileBytes() {
+        return getStatistics().getOrDefault(RowDatabase.TABLE_FILE_BYTES, 0L);
+    }
+
     /** Any thread may call it. Throws {@link IllegalStateException} during a restore. */
     public SnapshotExports getExports() {
         return getState().getExports();

@@ -26,11 +26,17 @@ import org.rocksdb.WriteOptions;
 
 /** The RocksDB instance of a group: one column family per {@link RowFamily}, and the default one for {@link Metadata}. */
 final class RowDatabase implements AutoCloseable {
+    static final String TABLE_FILE_BYTES = "table_file_bytes";
+
     private static final Map<String, String> PROPERTIES_BY_STATISTIC = Map.of(
-            "table_file_bytes", "rocksdb.live-sst-files-size",
-            "memtable_bytes", "rocksdb.cur-size-all-mem-tables",
-            "pending_compaction_bytes", "rocksdb.estimate-pending-compaction-bytes",
-            "estimated_rows", "rocksdb.estimate-num-keys");
+            TABLE_FILE_BYTES,
+            "rocksdb.live-sst-files-size",
+            "memtable_bytes",
+            "rocksdb.cur-size-all-mem-tables",
+            "pending_compaction_bytes",
+            "rocksdb.estimate-pending-compaction-bytes",
+            "estimated_rows",
+            "rocksdb.estimate-num-keys");
 
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private final DatabaseOptions options;

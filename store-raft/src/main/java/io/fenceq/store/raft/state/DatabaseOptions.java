@@ -49,18 +49,24 @@ final class DatabaseOptions implements AutoCloseable {
                 .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(resources.getCache()));
     }
 
-    ColumnFamilyOptions createRowOptions() {
+    ColumnFamilyOptions createRowOptions(RowFamily family) {
+        // A whole filter answers in half the time of a partitioned one, but must stay in the cache. So it is
+        // omitted
+        // in the last level, which has most rows. Retained rows need it there: their lookups miss, and they outgrow the
+        // StoredKeyFilter.
+        boolean isRetained = family == RowFamily.RETAINED;
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(resources.getCache())
                 .setFilterPolicy(register(new BloomFilter(FILTER_BITS_PER_KEY)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
+                .setPartitionFilters(isRetained)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return createCommonOptions()
                 .setTableFormatConfig(table)
+                .setOptimizeFiltersForHits(!isRetained)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 // Compaction rewrites all of the base level, so it waits for about as much new data as that level

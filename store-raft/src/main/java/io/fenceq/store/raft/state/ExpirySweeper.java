@@ -99,7 +99,8 @@ final class ExpirySweeper {
         long scannedSequence = database.getRocksDb().getLatestSequenceNumber();
         int maxRowCount = isBusy ? BUSY_ROWS_PER_STEP : IDLE_ROWS_PER_STEP;
         int rowCount = 0;
-        try (RangeIterator rows = new RangeIterator(database, FAMILIES[familyIndex], fromKey, toKey, SKIP_LIMIT)) {
+        try (RangeIterator rows = new RangeIterator(
+                database, FAMILIES[familyIndex], fromKey, toKey, SKIP_LIMIT, /* fillsCache= */ false)) {
             for (; rows.hasRow(); rows.moveToNext(), rowCount++) {
                 if (rowCount == maxRowCount) {
                     cursorsByRange.put(range, rows.getStoredKey());

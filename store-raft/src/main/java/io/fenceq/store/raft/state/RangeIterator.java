@@ -15,13 +15,14 @@ final class RangeIterator implements AutoCloseable {
     private final RocksIterator iterator;
     private boolean hasReachedSkipLimit;
 
-    RangeIterator(RowDatabase database, RowFamily family, byte[] fromKey, byte[] toKey, long skipLimit) {
+    /** @param fillsCache false for background work, whose blocks would only evict those that requests need */
+    RangeIterator(
+            RowDatabase database, RowFamily family, byte[] fromKey, byte[] toKey, long skipLimit, boolean fillsCache) {
         upperBound = new Slice(toKey);
-        // A range is read once, so its blocks would only evict the filters and rows that point lookups need.
         options = new ReadOptions()
                 .setIterateUpperBound(upperBound)
                 .setMaxSkippableInternalKeys(skipLimit)
-                .setFillCache(false);
+                .setFillCache(fillsCache);
         iterator = database.getRocksDb().newIterator(database.getHandle(family), options);
         iterator.seek(fromKey);
     }

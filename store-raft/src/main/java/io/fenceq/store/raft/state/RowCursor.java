@@ -28,7 +28,8 @@ final class RowCursor implements AutoCloseable {
         this.toKey = toKey;
         this.listener = listener;
         lastStoredKey = fromKey;
-        iterator = new RangeIterator(database, RowFamily.SCANNED, fromKey, toKey, TOMBSTONE_REPORT_COUNT);
+        iterator = new RangeIterator(
+                database, RowFamily.SCANNED, fromKey, toKey, TOMBSTONE_REPORT_COUNT, /* fillsCache= */ true);
     }
 
     /** Returns the current key without its shard, or null at the end. */
@@ -39,7 +40,8 @@ final class RowCursor implements AutoCloseable {
             byte[] fromKey = hasPassedLastKey ? Arrays.copyOf(lastStoredKey, lastStoredKey.length + 1) : lastStoredKey;
             iterator.close();
             // The new iterator may see a newer database, which differs only in keys that the scan's buffers hold.
-            iterator = new RangeIterator(database, RowFamily.SCANNED, fromKey, toKey, RangeIterator.NO_SKIP_LIMIT);
+            iterator = new RangeIterator(
+                    database, RowFamily.SCANNED, fromKey, toKey, RangeIterator.NO_SKIP_LIMIT, /* fillsCache= */ false);
             hasRow = iterator.hasRow();
             listener.onManyTombstones(fromKey, hasRow ? iterator.getStoredKey() : toKey);
         }

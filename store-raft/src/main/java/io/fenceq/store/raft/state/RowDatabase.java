@@ -52,7 +52,7 @@ final class RowDatabase implements AutoCloseable {
         descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createMetadataOptions()));
         for (RowFamily family : RowFamily.values()) {
             byte[] name = family.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
-            descriptors.add(new ColumnFamilyDescriptor(name, options.createRowOptions()));
+            descriptors.add(new ColumnFamilyDescriptor(name, options.createRowOptions(family)));
         }
         try {
             rocksDb = RocksDB.open(options.createDatabaseOptions(isNew), directory.toString(), descriptors, allHandles);

@@ -12,9 +12,9 @@ import org.rocksdb.WriteBufferManager;
 /**
  * The memory that the state machines of one process share. Close it after them.
  *
- * <p>Of the budget, 3/8 is RocksDB's cache, which holds data blocks, indexes, filters and memtables. Mutation buffers take
- * up to 3/8, on the heap, and key filters up to 5/32, as direct memory. The rest is left for compactions and the
- * rebuilding of a key filter.
+ * <p>Of the budget, 1/4 is RocksDB's memtables, and 3/16 its cache of data blocks, indexes and filters. They have separate
+ * limits, because the allocator does not reuse for one what the other frees. Mutation buffers take up to 3/8, on the heap,
+ * and key filters up to 5/32, as direct memory.
  */
 public final class StorageResources implements AutoCloseable {
     public static final long DEFAULT_MEMORY_BUDGET_BYTES = 2L << 30;
@@ -31,6 +31,9 @@ public final class StorageResources implements AutoCloseable {
     private final int maxBufferCount;
     private final long groupBudgetBytes;
     private final Cache cache;
+    /** Holds no blocks. The Java API requires a cache to which memtables are charged. */
+    private final Cache memtableCharges;
+
     private final WriteBufferManager memtableBudget;
 
     /**
@@ -52,11 +55,12 @@ public final class StorageResources implements AutoCloseable {
         // A buffer with its index is 3/2 of its capacity.
         maxBufferCount = (int) Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes());
         cache = new LRUCache(
-                memoryBudgetBytes / 8 * 3,
+                memoryBudgetBytes / 16 * 3,
                 /* numShardBits= */ -1,
                 /* strictCapacityLimit= */ false,
                 /* highPriPoolRatio= */ 0.9);
-        memtableBudget = new WriteBufferManager(memoryBudgetBytes / 4, cache);
+        memtableCharges = new LRUCache(memoryBudgetBytes / 4);
+        memtableBudget = new WriteBufferManager(memoryBudgetBytes / 4, memtableCharges);
     }
 
     /** Returns the capacity for encoded mutations of each {@link MutationBuffer}. */
@@ -85,6 +89,7 @@ public final class StorageResources implements AutoCloseable {
     @Override
     public void close() {
         memtableBudget.close();
+        memtableCharges.close();
         cache.close();
     }
 }

@@ -61,7 +61,12 @@ final class TombstoneCompactor implements RowCursor.TombstoneListener, AutoClose
 
     private boolean hasManyTombstones(KeyRange range) throws RocksDBException {
         try (RangeIterator rows = new RangeIterator(
-                database, RowFamily.SCANNED, range.fromKey(), range.toKey(), RowCursor.TOMBSTONE_REPORT_COUNT)) {
+                database,
+                RowFamily.SCANNED,
+                range.fromKey(),
+                range.toKey(),
+                RowCursor.TOMBSTONE_REPORT_COUNT,
+                /* fillsCache= */ false)) {
             return !rows.hasRow() && rows.hasReachedSkipLimit();
         }
     }

@@ -31,7 +31,12 @@ import picocli.CommandLine.Parameters;
         name = "bench",
         description = "Run an open-loop load against a cluster, and check its history against the guarantees.",
         sortOptions = false,
-        subcommands = {BenchCommand.MergeCommand.class, BacklogCommand.class, OverloadCommand.class})
+        subcommands = {
+            BenchCommand.MergeCommand.class,
+            BacklogCommand.class,
+            OverloadCommand.class,
+            TaskKeysCommand.class
+        })
 final class BenchCommand implements Callable<Integer> {
     private static final double SEARCH_P99_LIMIT_MILLIS = 100;
 

@@ -32,7 +32,7 @@ final class RunningCluster implements StressedCluster {
 
     @Override
     public List<String> getHttpAddresses() {
-        return cluster.findNodes(ClusterNode.BROKER_ROLE).stream()
+        return getBrokers().stream()
                 .map(broker -> requireNonNull(broker.httpAddress()))
                 .toList();
     }
@@ -59,22 +59,30 @@ final class RunningCluster implements StressedCluster {
 
     @Override
     public void restartBroker(String name) throws IOException, InterruptedException {
-        List<ClusterNode> brokers = cluster.findNodes(ClusterNode.BROKER_ROLE);
-        ClusterNode broker = brokers.stream()
-                .filter(node -> node.name().equals(name))
-                .findFirst()
-                .orElseThrow();
+        restartBrokers(
+                getBrokers().stream().filter(node -> node.name().equals(name)).toList());
+    }
+
+    List<ClusterNode> getBrokers() {
+        return cluster.findNodes(ClusterNode.BROKER_ROLE);
+    }
+
+    /** Starts killed brokers, and waits until all brokers own their shards. */
+    void restartBrokers(List<ClusterNode> killedBrokers) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + RESTART_TIMEOUT.toNanos();
-        while (PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, name))
-                .isPresent()) {
-            pauseBeforeRetry(deadlineNanos, name + " has not exited");
+        for (ClusterNode broker : killedBrokers) {
+            while (PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, broker.name()))
+                    .isPresent()) {
+                pauseBeforeRetry(deadlineNanos, broker.name() + " has not exited");
+            }
+            new ProcessBuilder(broker.command())
+                    .directory(dataDirectory.toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(broker.logFile())))
+                    .start();
         }
-        new ProcessBuilder(broker.command())
-                .directory(dataDirectory.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(broker.logFile())))
-                .start();
-        for (String obstacle; (obstacle = SettlementCheck.findBrokerObstacle(ClientSecurity.NONE, brokers)) != null; ) {
+        for (String obstacle;
+                (obstacle = SettlementCheck.findBrokerObstacle(ClientSecurity.NONE, getBrokers())) != null; ) {
             pauseBeforeRetry(deadlineNanos, obstacle);
         }
     }

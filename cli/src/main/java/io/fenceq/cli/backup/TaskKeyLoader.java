@@ -1,0 +1,104 @@
+package io.fenceq.cli.backup;
+
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.RestoredRows;
+import io.fenceq.core.shard.RowKeys;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
+import io.fenceq.store.StoreExporter;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * For benchmarks: writes rows of completed tasks directly to a store that no broker uses. The rows have random digests,
+ * and so belong to no queue. They have no history, which makes them smaller than those that brokers write.
+ */
+public final class TaskKeyLoader {
+    private static final String OWNER_NAME = "task-key-loader";
+    private static final long RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+
+    /** Each pass covers all keys in order, so the passes overlap like the levels of an LSM tree that grew by itself. */
+    private static final List<Integer> PERCENT_BY_PASS = List.of(90, 9, 1);
+
+    private final BlockingWriter writer;
+    private final SplittableRandom random = new SplittableRandom();
+    private final Mutations.Builder rows = new Mutations.Builder();
+
+    private TaskKeyLoader(BlockingWriter writer) {
+        this.writer = writer;
+    }
+
+    /** Returns the number of rows, which is {@code keyCount} rounded up to fill every shard equally. */
+    public static long loadTaskKeys(long keyCount, Function<EventLoop, CompletableFuture<Store>> connector)
+            throws IOException, InterruptedException {
+        try (var writer = new BlockingWriter(connector)) {
+            var loader = new TaskKeyLoader(writer);
+            int shardCount = writer.getLayout().getShardCount();
+            long loadedCount = 0;
+            for (int percent : PERCENT_BY_PASS) {
+                long rowCount = keyCount * percent / 100 / shardCount + 1;
+                for (int shard = 0; shard < shardCount; shard++) loader.loadShard(shard, rowCount);
+                loadedCount += rowCount * shardCount;
+            }
+            return loadedCount;
+        }
+    }
+
+    private void loadShard(int shard, long rowCount) throws IOException, InterruptedException {
+        long epoch = writeOperation(BlockingWriter.createLeaseProbe(shard), WriteResult.Fenced.class)
+                .lease()
+                .epoch();
+        var acquisition =
+                new WriteOperation.AcquireLease(shard, random.nextLong(1, Long.MAX_VALUE), epoch, OWNER_NAME, 0);
+        LeaseRecord lease =
+                writeOperation(acquisition, WriteResult.Acquired.class).lease();
+        long sequence = lease.lastSequence();
+        // A broker stores the format version only with a shard's first commit.
+        if (sequence == 0) commitRows(shard, lease, ++sequence, RestoredRows.createEndMarker());
+
+        long expiresAtMillis = lease.shardTimeMillis() + RETENTION_MILLIS;
+        TaskRecord.Builder record = TaskRecord.newBuilder()
+                .setState(TaskState.COMPLETED)
+                .setOutcome(TaskRecord.Outcome.COMPLETED)
+                .setAttempt(1)
+                .setDeadlineMillis(expiresAtMillis);
+        long digestStep = Long.MAX_VALUE / rowCount;
+        for (long index = 0; index < rowCount; index++) {
+            byte[] key = ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                    .put(RowKeys.TASK)
+                    .putLong(2 * (index * digestStep + random.nextLong(digestStep)))
+                    .putLong(random.nextLong())
+                    .array();
+            record.setTaskId(index + 1).setContentDigest(random.nextLong());
+            rows.put(key, record.build().toByteArray(), expiresAtMillis);
+            if (rows.getByteCount() >= StoreExporter.CHUNK_BYTES || index == rowCount - 1) {
+                commitRows(shard, lease, ++sequence, rows.build());
+            }
+        }
+    }
+
+    private void commitRows(int shard, LeaseRecord lease, long sequence, Mutations mutations)
+            throws IOException, InterruptedException {
+        writeOperation(
+                new WriteOperation.Commit(shard, lease.owner(), lease.epoch(), sequence, 0, mutations),
+                WriteResult.Committed.class);
+    }
+
+    private <T extends WriteResult> T writeOperation(WriteOperation operation, Class<T> expectedClass)
+            throws IOException, InterruptedException {
+        WriteResult result = writer.writeOperations(List.of(operation)).get(0);
+        if (!expectedClass.isInstance(result))
+            throw new IOException("another owner has written to shard " + operation.shard() + ": " + result);
+        return expectedClass.cast(result);
+    }
+}

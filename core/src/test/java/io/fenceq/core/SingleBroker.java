@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.TextFormat;
 import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Principal;
@@ -14,6 +15,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Member;
+import io.fenceq.store.ReadOperation;
 import io.fenceq.store.Store;
 import io.fenceq.store.testing.InMemoryCluster;
 import java.util.ArrayDeque;
@@ -33,6 +35,7 @@ final class SingleBroker implements Clock {
 
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final SplittableRandom random = new SplittableRandom(1);
+    private final List<ReadOperation> reads = new ArrayList<>();
     private ArrayDeque<Runnable> storeCallbacks;
     private ArrayDeque<Runnable> handOffs;
     private Gateway gateway;
@@ -71,6 +74,13 @@ final class SingleBroker implements Clock {
 
     void setAuditListener(AuditListener listener) {
         auditListener = listener;
+    }
+
+    /** Returns the store reads since the previous call. */
+    List<ReadOperation> takeReads() {
+        List<ReadOperation> taken = List.copyOf(reads);
+        reads.clear();
+        return taken;
     }
 
     void setSpaceLow(boolean isSpaceLow) {
@@ -187,7 +197,12 @@ final class SingleBroker implements Clock {
 
     private void start() {
         storeCallbacks = new ArrayDeque<>();
-        store = cluster.connect(storeCallbacks::add);
+        Store connection = cluster.connect(storeCallbacks::add);
+        store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("read"))
+                ((List<?>) arguments[1]).forEach(read -> reads.add((ReadOperation) read));
+            return method.invoke(connection, arguments);
+        });
         var self = new Member("broker-0", random.nextLong(), "", "", false);
         core = new BrokerCore(self, OPTIONS, this, random, store);
         PeerConnector peers = (member, listener) -> {

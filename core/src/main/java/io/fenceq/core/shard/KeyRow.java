@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 final class KeyRow extends Row {
     private static final int OVERHEAD_BYTES = 400;
 
-    /** More would save further scans in a drain, but lengthen every write of a busy key. See journal/backlogs.md. */
-    private static final int MAX_STORED_SUCCESSORS = 4;
+    /** A key with at most this many successors keeps all of them in its row, and so needs no scan. */
+    private static final int MAX_SHALLOW_SUCCESSORS = 4;
+
+    /** The part of a page of successors that the row keeps, so that a drain scans once for that many tasks. */
+    private static final int MAX_STORED_SUCCESSORS = 8;
 
     /** Changed only by {@link TaskLifecycle}. */
     final KeyRecord.Builder record = KeyRecord.newBuilder();
@@ -20,6 +23,9 @@ final class KeyRow extends Row {
 
     private @Nullable PagedIndex successors;
     private boolean isStored;
+
+    /** Of a deeper key. It falls to 1 as a page is used up, because each stored successor lengthens every write. */
+    private int storedSuccessorLimit = 1;
 
     KeyRow(Shard shard, ByteString key) {
         super(shard, key);
@@ -46,14 +52,22 @@ final class KeyRow extends Row {
         return successors;
     }
 
+    void loadSuccessors(Runnable callback) {
+        storedSuccessorLimit = MAX_STORED_SUCCESSORS;
+        getSuccessors().loadPage(callback);
+    }
+
+    /** Call after the last change of the task's record. */
     void addSuccessor(TaskRow task) {
-        task.isDueSoon &= getSuccessors().add(task.getPointer());
+        PagedIndex index = getSuccessors();
         countSuccessor(task, true);
+        task.isDueSoon &= index.add(task.getPointerWithCopy());
     }
 
     void removeSuccessor(TaskRow task) {
         getSuccessors().remove(task.getPointer());
         countSuccessor(task, false);
+        storedSuccessorLimit = Math.max(1, storedSuccessorLimit - 1);
     }
 
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
@@ -67,12 +81,18 @@ final class KeyRow extends Row {
     void decode(byte[] value) {
         record.mergeFrom(parseValue(KeyRecord.parser(), value));
         isStored = true;
+        if (record.getSuccessorCount() > MAX_SHALLOW_SUCCESSORS) {
+            storedSuccessorLimit = Math.max(1, record.getFirstSuccessorsCount());
+        }
     }
 
     @Override
     void encodeChanges(Mutations.Builder mutations) {
         if (successors != null) {
-            record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(MAX_STORED_SUCCESSORS));
+            int limit = record.getSuccessorCount() <= MAX_SHALLOW_SUCCESSORS
+                    ? MAX_SHALLOW_SUCCESSORS
+                    : storedSuccessorLimit;
+            record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(limit));
         }
         if (exists()) mutations.put(key.toByteArray(), record.build().toByteArray(), Mutations.NEVER_EXPIRES);
         else if (isStored) mutations.delete(key.toByteArray());

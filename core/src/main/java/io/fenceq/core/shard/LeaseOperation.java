@@ -24,7 +24,7 @@ final class LeaseOperation extends Operation {
 
     @Override
     void run() {
-        TaskRow task = requireTask(pointer.getTaskRow());
+        TaskRow task = requireReadyTask(pointer);
         if (isWaiting()) {
             readBody();
             return;
@@ -32,7 +32,7 @@ final class LeaseOperation extends Operation {
         if (task.getState() != TaskState.READY || task.record.getTaskId() != pointer.getTaskId()) {
             onAborted();
         } else if (grant.isWithdrawn() || partition.getSettings().getPaused()) {
-            partition.addReadyTask(pointer);
+            partition.addReadyTask(task.getPointer());
             onAborted();
         } else {
             if (task.body == null) task.body = storedBody;

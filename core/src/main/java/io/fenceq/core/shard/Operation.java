@@ -63,6 +63,20 @@ abstract class Operation {
         return requireRow(key, TaskRow::new);
     }
 
+    /** Requires a task of the ready index, from a pointer that is current or whose row is in memory. */
+    final TaskRow requireReadyTask(TaskPointer pointer) {
+        if (shard.rows.canAddTask(pointer))
+            shard.rows.addTask(pointer.getTaskRow(), RecordCopies.restoreReadyRecord(pointer));
+        return requireTask(pointer.getTaskRow());
+    }
+
+    /** Requires a task of the successor index of {@code predecessor}'s ordering key. */
+    final void requireSuccessor(TaskPointer pointer, TaskRow predecessor) {
+        if (shard.rows.canAddTask(pointer))
+            shard.rows.addTask(pointer.getTaskRow(), RecordCopies.restoreSuccessorRecord(pointer, predecessor.record));
+        requireTask(pointer.getTaskRow());
+    }
+
     final KeyRow requireKey(ByteString key) {
         return requireRow(key, KeyRow::new);
     }

@@ -33,6 +33,7 @@ public final class QueuePartition extends Row {
     private long readWatermark;
     private long ackWatermark;
     private @Nullable PagedIndex readyTasks;
+    private @Nullable BodyReadAhead bodyReadAhead;
     private long nextDispatchNanos;
     private int recentFailureCount;
     private long recentFailureExpiryNanos;
@@ -86,6 +87,10 @@ public final class QueuePartition extends Row {
         if (rate > 0) {
             long burstStartNanos = shard.context.getNanos() - (long) (MAX_BURST_SECONDS * SECOND);
             nextDispatchNanos = Math.max(nextDispatchNanos, burstStartNanos) + (long) (SECOND / rate);
+        }
+        if (RecordCopies.hasCopy(pointer)) {
+            if (bodyReadAhead == null) bodyReadAhead = new BodyReadAhead(shard, getQueueId());
+            bodyReadAhead.readAhead(pointer, index);
         }
         grant.onReserved(pointer.getBodyBytes());
         shard.execute(new LeaseOperation(this, pointer, grant));

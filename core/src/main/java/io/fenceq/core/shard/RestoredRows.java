@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.proto.KeyRecord;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +70,10 @@ public final class RestoredRows {
             case RowKeys.FORMAT -> {
                 int version = Row.parseValue(FormatRecord.parser(), value).getVersion();
                 checkArgument(
-                        version == RowKeys.FORMAT_VERSION,
-                        "the backup has row format version %s, but this release reads only version %s",
+                        version >= RowKeys.MIN_FORMAT_VERSION && version <= RowKeys.FORMAT_VERSION,
+                        "the backup has row format version %s, but this release reads only versions %s to %s",
                         version,
+                        RowKeys.MIN_FORMAT_VERSION,
                         RowKeys.FORMAT_VERSION);
                 yield null;
             }
@@ -85,6 +89,12 @@ public final class RestoredRows {
         return switch (key[0]) {
             case RowKeys.CATALOG -> raiseQueueId(Row.parseValue(CatalogRecord.parser(), value));
             case RowKeys.TASK -> raiseAttempt(value);
+            case RowKeys.KEY -> removeSuccessorCopies(value);
+            case RowKeys.SUCCESSOR, RowKeys.STATE_INDEX + TaskState.READY_VALUE ->
+                Row.parseValue(TaskPointer.parser(), value).toBuilder()
+                        .clearRecord()
+                        .build()
+                        .toByteArray();
             default -> value;
         };
     }
@@ -118,6 +128,13 @@ public final class RestoredRows {
                 .clearSessionId()
                 .build()
                 .toByteArray();
+    }
+
+    /** A copy of a record would keep the attempt that {@link #raiseAttempt} replaces. */
+    private static byte[] removeSuccessorCopies(byte[] value) {
+        KeyRecord.Builder key = Row.parseValue(KeyRecord.parser(), value).toBuilder();
+        key.getFirstSuccessorsBuilderList().forEach(TaskPointer.Builder::clearRecord);
+        return key.build().toByteArray();
     }
 
     private static long raiseCounter(String name, long backupValue, long clockValue) {

@@ -3,6 +3,8 @@ package io.fenceq.core.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +38,20 @@ final class RowCache {
         }
         pin(row);
         return (R) row;
+    }
+
+    /** Returns whether the task's row is not in memory, and {@code pointer} has a copy of its record. */
+    boolean canAddTask(TaskPointer pointer) {
+        return RecordCopies.hasCopy(pointer) && !rowsByKey.containsKey(pointer.getTaskRow());
+    }
+
+    /** Adds a task's row that is not in memory, from a copy of its stored record. The caller pins it at once. */
+    TaskRow addTask(ByteString key, TaskRecord storedRecord) {
+        var task = new TaskRow(shard, key);
+        task.setStoredRecord(storedRecord);
+        task.isLoaded = true;
+        rowsByKey.put(key, task);
+        return task;
     }
 
     /** Returns a row that the running operation has required. */

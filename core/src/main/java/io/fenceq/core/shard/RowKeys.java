@@ -30,7 +30,11 @@ import java.util.Arrays;
  * </pre>
  */
 public final class RowKeys {
-    public static final int FORMAT_VERSION = 1;
+    /** Version 2 adds {@link RecordCopies}, which a broker of version 1 would not keep current. */
+    public static final int FORMAT_VERSION = 2;
+
+    /** The rows of every version from this one on are also valid rows of the current version. */
+    static final int MIN_FORMAT_VERSION = 1;
 
     public static final byte FORMAT = 0x01;
     public static final byte PARTITION = 0x02;

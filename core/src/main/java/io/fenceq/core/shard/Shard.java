@@ -116,6 +116,11 @@ public final class Shard {
         });
     }
 
+    /** Makes the next commit store the current format version. */
+    void raiseFormatVersion() {
+        isFormatStored = false;
+    }
+
     void open() {
         isLoaded = true;
         getPartitions().forEach(listener::onPartitionAdded);

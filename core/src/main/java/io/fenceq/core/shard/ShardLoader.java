@@ -50,11 +50,13 @@ final class ShardLoader {
                     "the restore of shard %s did not finish; restore the backup again, into a new store",
                     shard.getId());
             checkState(
-                    version == RowKeys.FORMAT_VERSION,
-                    "shard %s has row format version %s, but this release reads only version %s",
+                    version >= RowKeys.MIN_FORMAT_VERSION && version <= RowKeys.FORMAT_VERSION,
+                    "shard %s has row format version %s, but this release reads only versions %s to %s",
                     shard.getId(),
                     version,
+                    RowKeys.MIN_FORMAT_VERSION,
                     RowKeys.FORMAT_VERSION);
+            if (version < RowKeys.FORMAT_VERSION) shard.raiseFormatVersion();
         } else if (row.key()[row.key().length - 1] == RowKeys.DESCRIPTOR_SUFFIX) {
             lastPartition = new QueuePartition(shard, Row.parseValue(QueueDescriptor.parser(), row.value()), true);
             shard.addPartition(lastPartition);

@@ -168,9 +168,9 @@ final class TaskLifecycle {
         if (successor == null) {
             checkState(!key.getSuccessors().isComplete(), "missing successors of taskId=%s", task.record.getTaskId());
             operation.beginWait();
-            key.getSuccessors().loadPage(operation::endWait);
+            key.loadSuccessors(operation::endWait);
         } else {
-            operation.requireTask(successor.getTaskRow());
+            operation.requireSuccessor(successor, task);
         }
         return !operation.isWaiting();
     }
@@ -205,8 +205,8 @@ final class TaskLifecycle {
         shard.getPartition(task).advanceReadWatermark(task.record.getTaskId());
         KeyRow key = findKey(task);
         if (key != null && key.hasCurrentTask()) {
-            key.addSuccessor(task);
             setState(task, TaskState.WAITING, dueMillis);
+            key.addSuccessor(task);
         } else {
             if (key != null) setCurrent(key, task);
             makeRunnable(task, dueMillis);

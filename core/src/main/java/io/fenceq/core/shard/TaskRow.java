@@ -65,6 +65,13 @@ final class TaskRow extends Row {
         return createPointer(record, 0);
     }
 
+    /** The task is ready or a successor. */
+    TaskPointer getPointerWithCopy() {
+        return getPointer().toBuilder()
+                .setRecord(RecordCopies.createCopy(record))
+                .build();
+    }
+
     TaskPointer getTimerPointer() {
         return createPointer(record, record.getDeadlineMillis());
     }
@@ -85,30 +92,43 @@ final class TaskRow extends Row {
     void requireBody(Operation operation) {
         if (body != null) return;
         operation.beginWait();
-        if (bodyWaiters != null) {
-            bodyWaiters.add(operation);
-            return;
+        if (bodyWaiters == null) {
+            beginBodyRead();
+            readBody(requireNonNull(getBodyKey(record)));
         }
-        List<Operation> waiting = new ArrayList<>(List.of(operation));
-        bodyWaiters = waiting;
-        byte[] bodyKey = requireNonNull(getBodyKey(record));
+        requireNonNull(bodyWaiters).add(operation);
+    }
+
+    /** The caller continues with {@link #readBody} or {@link #endBodyRead}. */
+    void beginBodyRead() {
+        bodyWaiters = new ArrayList<>(1);
         shard.rows.pin(this);
-        shard.reader.readRow(bodyKey, record.getBodyBytes(), value -> {
-            bodyWaiters = null;
-            if (body == null && Arrays.equals(bodyKey, getBodyKey(record))) {
-                checkState(value != null, "missing body: shard=%s, taskId=%s", shard.getId(), record.getTaskId());
-                body = parseValue(TaskBody.parser(), requireNonNull(value));
-            }
-            waiting.forEach(Operation::endWait);
-            shard.rows.unpin(this);
-        });
+    }
+
+    void readBody(byte[] bodyKey) {
+        shard.reader.readRow(bodyKey, record.getBodyBytes(), value -> endBodyRead(bodyKey, value));
+    }
+
+    void endBodyRead(byte[] bodyKey, byte @Nullable [] value) {
+        List<Operation> waiting = requireNonNull(bodyWaiters);
+        bodyWaiters = null;
+        if (body == null && Arrays.equals(bodyKey, getBodyKey(record))) {
+            checkState(value != null, "missing body: shard=%s, taskId=%s", shard.getId(), record.getTaskId());
+            body = parseValue(TaskBody.parser(), requireNonNull(value));
+        }
+        waiting.forEach(Operation::endWait);
+        shard.rows.unpin(this);
+    }
+
+    void setStoredRecord(TaskRecord value) {
+        storedRecord = value;
+        record = value.toBuilder();
+        isFromStore = true;
     }
 
     @Override
     void decode(byte[] value) {
-        storedRecord = parseValue(TaskRecord.parser(), value);
-        record = storedRecord.toBuilder();
-        isFromStore = true;
+        setStoredRecord(parseValue(TaskRecord.parser(), value));
     }
 
     @Override
@@ -116,10 +136,14 @@ final class TaskRow extends Row {
         TaskRecord next = record.build();
         byte[] bodyKey = moveRow(mutations, getBodyKey(storedRecord), getBodyKey(next));
         if (bodyKey != null) mutations.put(bodyKey, requireNonNull(body).toByteArray(), Mutations.NEVER_EXPIRES);
-        putPointer(mutations, moveRow(mutations, getStateKey(storedRecord), getStateKey(next)), 0);
-        putPointer(mutations, moveRow(mutations, getSuccessorKey(storedRecord), getSuccessorKey(next)), 0);
-        putPointer(
-                mutations, moveRow(mutations, getTimerKey(storedRecord), getTimerKey(next)), next.getDeadlineMillis());
+        byte[] stateKey = moveRow(mutations, getStateKey(storedRecord), getStateKey(next));
+        boolean isReady = next.getState() == TaskState.READY;
+        if (isReady && stateKey == null && RecordCopies.isCopyable(storedRecord)) stateKey = getStateKey(next);
+        if (stateKey != null) putPointer(mutations, stateKey, isReady ? getPointerWithCopy() : getPointer());
+        byte[] successorKey = moveRow(mutations, getSuccessorKey(storedRecord), getSuccessorKey(next));
+        if (successorKey != null) putPointer(mutations, successorKey, getPointerWithCopy());
+        byte[] timerKey = moveRow(mutations, getTimerKey(storedRecord), getTimerKey(next));
+        if (timerKey != null) putPointer(mutations, timerKey, getTimerPointer());
         long expiresAtMillis = isRetired(next) ? next.getDeadlineMillis() : Mutations.NEVER_EXPIRES;
         mutations.put(key.toByteArray(), next.toByteArray(), expiresAtMillis);
         storedRecord = next;
@@ -153,9 +177,8 @@ final class TaskRow extends Row {
                 .build();
     }
 
-    private void putPointer(Mutations.Builder mutations, byte @Nullable [] indexKey, long dueMillis) {
-        if (indexKey == null) return;
-        mutations.put(indexKey, createPointer(record, dueMillis).toByteArray(), Mutations.NEVER_EXPIRES);
+    private static void putPointer(Mutations.Builder mutations, byte[] indexKey, TaskPointer pointer) {
+        mutations.put(indexKey, pointer.toByteArray(), Mutations.NEVER_EXPIRES);
     }
 
     /** Deletes the old row of a derived row whose key has changed. Returns the key to put, if any. */

@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.KeyRecord;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.TaskBody;
+import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.RecordCopies;
 import io.fenceq.core.shard.RowKeys;
 import io.fenceq.protocol.v1.TaskState;
 import java.nio.ByteBuffer;
@@ -72,9 +74,22 @@ final class ConsistentRows implements Invariant {
             indexKeys.add(ByteString.copyFrom(key.putLong(record.getTaskId()).array()));
         }
         for (ByteString key : indexKeys) {
-            checkInvariant(task.shard.derivedRows.containsKey(key), "%s has no row in table %s", task, key.byteAt(0));
+            ByteString value = task.shard.derivedRows.get(key);
+            checkInvariant(value != null, "%s has no row in table %s", task, key.byteAt(0));
+            checkRecordCopy(
+                    task,
+                    CommittedState.parse(
+                            TaskPointer.parser(), requireNonNull(value).toByteArray()));
         }
         return 1 + indexKeys.size();
+    }
+
+    private static void checkRecordCopy(CommittedTask task, TaskPointer pointer) {
+        if (pointer.getRecord().isEmpty()) return;
+        TaskRecord copy = task.record.getIsSuccessor()
+                ? RecordCopies.restoreSuccessorRecord(pointer, task.record)
+                : RecordCopies.restoreReadyRecord(pointer);
+        checkInvariant(copy.equals(task.record), "an index has an outdated record of %s: %s", task, copy);
     }
 
     private static void checkKeyRow(@Nullable KeyRecord key, List<CommittedTask> tasks) {
@@ -93,6 +108,12 @@ final class ConsistentRows implements Invariant {
                 first.record.getState() != excludedState, "%s is current with isPaused=%s", first, key.getIsPaused());
         for (CommittedTask task : tasks) {
             checkInvariant(task.record.getIsSuccessor() != task.equals(first), "%s has a wrong isSuccessor", task);
+        }
+        for (int i = 0; i < key.getFirstSuccessorsCount(); i++) {
+            TaskPointer pointer = key.getFirstSuccessors(i);
+            CommittedTask successor = tasks.get(i + 1);
+            checkInvariant(pointer.getTaskId() == successor.record.getTaskId(), "the key's row skips %s", successor);
+            checkRecordCopy(successor, pointer);
         }
     }
 

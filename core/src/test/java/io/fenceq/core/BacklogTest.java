@@ -1,0 +1,65 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.fenceq.core.shard.RowKeys;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.store.ReadOperation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The store reads of a drain, by a broker that has none of the tasks in memory. */
+class BacklogTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @Test
+    void leasesReadyTasksWithoutReadingTheirRowsOrSingleBodies() {
+        broker.createQueue("charges", "");
+        List<String> taskKeys =
+                IntStream.range(0, 20).mapToObj(index -> "charge-" + index).toList();
+        for (String taskKey : taskKeys) broker.enqueueTasks("charges", "account of " + taskKey, taskKey);
+        broker.restart();
+        broker.takeReads();
+
+        List<LeasedTask> tasks = broker.leaseTasks();
+
+        List<ReadOperation> reads = broker.takeReads();
+        assertEquals(0, countPointReads(reads, RowKeys.TASK));
+        assertEquals(0, countPointReads(reads, RowKeys.BODY));
+        assertEquals(taskKeys, tasks.stream().map(LeasedTask::getTaskKey).toList());
+        for (LeasedTask task : tasks) {
+            assertEquals("account of " + task.getTaskKey(), task.getOrderingKey());
+            assertEquals("payload of " + task.getTaskKey(), task.getPayload().toStringUtf8());
+        }
+    }
+
+    @Test
+    void promotesSuccessorsWithoutReadingTheirRows() {
+        broker.createQueue("charges", "");
+        broker.createQueue("refunds", "");
+        broker.enqueueTasks("charges", "account-7", "charge");
+        List<String> taskKeys =
+                IntStream.range(0, 20).mapToObj(index -> "refund-" + index).toList();
+        broker.enqueueTasks("refunds", "account-7", taskKeys.toArray(String[]::new));
+        broker.restart();
+
+        LeasedTask task = broker.leaseTask("charge");
+        for (String taskKey : taskKeys) {
+            broker.takeReads();
+            broker.completeTask(task);
+            assertEquals(0, countPointReads(broker.takeReads(), RowKeys.TASK));
+            task = broker.leaseTask(taskKey);
+            assertEquals("refunds", task.getQueue());
+            assertEquals("account-7", task.getOrderingKey());
+        }
+    }
+
+    private static long countPointReads(List<ReadOperation> reads, byte table) {
+        return reads.stream()
+                .filter(ReadOperation.Get.class::isInstance)
+                .flatMap(read -> ((ReadOperation.Get) read).keys().stream())
+                .filter(key -> key[0] == table)
+                .count();
+    }
+}

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 
 /** A gateway validates and admits its clients' requests, and takes them to their owners. */
 public final class Gateway implements Role {
-    /** @param gateways all gateways of the broker, by index */
+    /** {@code gateways} has all gateways of the broker, by index. */
     public record Identity(long brokerIncarnation, int index, List<Gateway> gateways) {}
 
     private static final long STREAM_CHECK_INTERVAL = 100 * MILLISECOND;

@@ -13,7 +13,7 @@
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-verification</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-embedded</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId></dependency>
-    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><scope>runtime</scope><exclusions><exclusion><groupId>org.junit.jupiter</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency>
+    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><scope>compile</scope><exclusions><exclusion><groupId>org.junit.jupiter</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><version>1.5.18</version></dependency>
     <dependency><groupId>net.logstash.logback</groupId><artifactId>logstash-logback-encoder</artifactId><version>8.1</version></dependency>

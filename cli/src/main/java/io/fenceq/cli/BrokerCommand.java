@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Duration;
+import org.slf4j.LoggerFactory;
+import static com.google.common.base.Preconditions.checkArgument;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +27,8 @@ import picocli.CommandLine.Option;
         preprocessor = NodeSettings.class,
         sortOptions = false)
 final class BrokerCommand implements Callable<Integer> {
+    private static final int MAX_WARM_UP_SECONDS = 60;
+
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "Unique among the brokers.")
     String name = "";
 
@@ -54,6 +59,13 @@ final class BrokerCommand implements Callable<Integer> {
     @Option(names = "--client-threads", paramLabel = "N", description = "Threads for client connections.")
     int clientThreadCount = BrokerConfig.getDefaultClientThreadCount();
 
+    @Option(
+            names = "--warm-up-seconds",
+            paramLabel = "N",
+            description = "Run tasks in this process for N seconds before joining, so that the JVM compiles the code."
+                    + " The default is 0 with fewer than 4 cores.")
+    int warmUpSeconds = Runtime.getRuntime().availableProcessors() < 4 ? 0 : 3;
+
     @Mixin
     NodeTlsOptions tls = new NodeTlsOptions();
 
@@ -83,6 +95,7 @@ final class BrokerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        checkArgument(warmUpSeconds >= 0 && warmUpSeconds <= MAX_WARM_UP_SECONDS, "--warm-up-seconds must be 0 to %s but is %s", MAX_WARM_UP_SECONDS, warmUpSeconds);
         StoreLocation location = StoreLocation.parse(store, new WriteTimeouts(timeouts.rate, timeouts.timeoutMillis));
         BrokerConfig config = new BrokerConfig(
                 name,
@@ -93,8 +106,13 @@ final class BrokerCommand implements Callable<Integer> {
                 BrokerConfig.getDefaultBufferBudgetBytes());
         logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();
-        return runner.runNode(onFatalError -> Broker.start(
-                config, security, eventLoop -> location.connect(eventLoop, security.transport(), name), onFatalError));
+        return runner.runNode(onFatalError -> {
+            if (warmUpSeconds > 0) {
+                int taskCount = BrokerWarmUp.runTasks(Duration.ofSeconds(warmUpSeconds));
+                LoggerFactory.getLogger(BrokerCommand.class).info("The warm-up ran {} tasks", taskCount);
+            }
+            return Broker.start(
+                config, security, eventLoop -> location.connect(eventLoop, security.transport(), name), onFatalError);});
     }
 
     private BrokerSecurity loadSecurity() throws IOException {

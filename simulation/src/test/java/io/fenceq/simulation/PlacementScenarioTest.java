@@ -9,6 +9,8 @@ import com.google.common.collect.Multiset;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,8 +59,11 @@ class PlacementScenarioTest {
 
     @Test
     void movesShardsInStepsAtAStopAndAJoinUnderLoad() {
-        List<Integer> hotShards = listShards("broker-1").subList(0, 1);
         List<Integer> shards = listShards("broker-0");
+        // The shard that moves last, and one that stays.
+        List<Integer> hotShards = List.of(
+                Collections.max(shards, Comparator.comparing(shard -> shard % 16)),
+                listShards("broker-1").get(0));
         applyLoad(hotShards, 2_500);
 
         SimulatedBroker stopping = scenario.cluster.getBroker("broker-0");

@@ -36,6 +36,7 @@ public final class Membership {
     private Placement placement = Placement.EMPTY;
     private Set<Member> linkTargets = Set.of();
     private long freshUntilNanos;
+    private long totalRequestCount;
 
     public Membership(Context context, Store store, Member self) {
         this.context = context;
@@ -122,6 +123,11 @@ public final class Membership {
     /** Adds to the load of a shard that is assigned here. */
     public void recordRequests(int shard, int requestCount) {
         loadBalancer.recordRequests(shard, requestCount);
+        totalRequestCount += requestCount;
+    }
+
+    long getRequestCount() {
+        return totalRequestCount;
     }
 
     Placement getPlacement() {

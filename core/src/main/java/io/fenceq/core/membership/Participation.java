@@ -36,6 +36,7 @@ final class Participation {
     private final Timers.Timer stepTimer;
     private Phase phase = Phase.UNREGISTERED;
     private long standbyDeadlineNanos;
+    private long requestCountAtLastStep;
     private int withheldStepCount = Placement.STEP_COUNT;
 
     Participation(Context context, Membership membership) {
@@ -75,6 +76,9 @@ final class Participation {
     private void takeStep() {
         int stepCount = computeStepsPerInterval();
         if (phase == Phase.STOPPING) {
+            // The published loads are up to a second old.
+            if (membership.getRequestCount() == requestCountAtLastStep) stepCount = Placement.STEP_COUNT;
+            requestCountAtLastStep = membership.getRequestCount();
             withheldStepCount = Math.min(Placement.STEP_COUNT, withheldStepCount + stepCount);
             if (withheldStepCount < Placement.STEP_COUNT) stepTimer.scheduleWithin(STOP_STEP_INTERVAL);
         } else {
@@ -88,7 +92,9 @@ final class Participation {
     private int computeStepsPerInterval() {
         var candidates = membership.getPlacement().candidates;
         boolean isBusy = candidates.stream().anyMatch(peer -> peer.state().getLoad() > 0);
-        return isBusy
+        boolean hasOtherCandidate =
+                candidates.stream().anyMatch(peer -> peer.getIncarnation() != membership.getIncarnation());
+        return isBusy && hasOtherCandidate
                 ? Math.max(1, Placement.STEP_COUNT * candidates.size() / SHARD_SHARES_PER_STEP)
                 : Placement.STEP_COUNT;
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.simulation.runtime.Network;
 import java.util.ArrayList;
@@ -52,6 +53,48 @@ class ManyBrokersScenarioTest {
         assertFalse(core.isReady());
         assertEquals(0, core.getStatus().assignedShardCount());
         scenario.runUntil(core::isReady);
+    }
+
+    @Test
+    void findsTheNewShardOfAQueueThatIsCreatedAgain() {
+        recreateQueue();
+        startWorkers(CompletableFuture.completedFuture(true));
+        scenario.scheduler.runFor(200 * MILLI);
+        for (int index = 0; index < 3; index++) {
+            recreateQueue();
+            scenario.enqueueTask("key", "task" + index);
+            scenario.scheduler.runFor(200 * MILLI);
+            assertEquals(index + 1, handledTaskKeys.size());
+        }
+    }
+
+    @Test
+    void subscribesAPoolOfOneQueueOnlyAtItsOwner() {
+        recreateQueue();
+        Request.Builder request = Request.newBuilder();
+        request.getCreateQueueBuilder().setQueue("other").setOrderingGroup("other").setPartitionCount(1);
+        assertTrue(scenario.call(scenario.getOwner(), request).hasCreateQueue());
+        startWorkers(CompletableFuture.completedFuture(true));
+        scenario.scheduler.runFor(200 * MILLI);
+
+        request = Request.newBuilder();
+        request.getLeaseTasksBuilder().addQueues("other");
+        Network network = scenario.cluster.getNetwork();
+        long firstPacketCount = network.getPacketCount();
+        for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
+            var unused = scenario.submit(broker, request);
+        }
+        scenario.scheduler.runFor(200 * MILLI);
+        long packetsPerPool = (network.getPacketCount() - firstPacketCount) / BROKER_COUNT;
+        assertTrue(packetsPerPool < BROKER_COUNT, "packetsPerPool=" + packetsPerPool);
+    }
+
+    /** Gives the queue one partition, in the next shard. */
+    private void recreateQueue() {
+        Request.Builder request = Request.newBuilder();
+        request.getDeleteQueueBuilder().setQueue(Scenario.QUEUE);
+        assertTrue(scenario.call(scenario.getOwner(), request).hasDeleteQueue());
+        scenario.createQueue(scenario.getOwner(), 1);
     }
 
     private void startWorkers(CompletableFuture<Boolean> handlerResult) {

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +76,35 @@ class PlacementScenarioTest {
         scenario.cluster.startBroker("broker-0");
         assertTrue(findLargestStep(hotShards, shards.size()) <= SHARD_COUNT / 16);
         assertEquals(shards, listShards("broker-0"));
+    }
+
+    @Test
+    void movesTheShardsOfABrokerThatGatewaysCannotReachAndReturnsThem() {
+        List<Integer> shards = listShards("broker-0");
+        for (String gateway : List.of("broker-1", "broker-2")) scenario.cluster.getNetwork().block(gateway, "broker-0");
+
+        Request.Builder enqueue = Scenario.createEnqueue("key", "task");
+        enqueue.getEnqueueTaskBuilder().setQueue("load-" + shards.get(0));
+        var response = scenario.call(scenario.cluster.getBroker("broker-1"), enqueue);
+        assertTrue(response.hasEnqueueTask(), response::toString);
+        scenario.runUntil(() -> listShards("broker-0").isEmpty());
+        assertFalse(scenario.cluster.getBroker("broker-0").getCore().isReady());
+
+        for (String gateway : List.of("broker-1", "broker-2")) scenario.cluster.getNetwork().unblock(gateway, "broker-0");
+        scenario.runUntil(() -> listShards("broker-0").equals(shards));
+    }
+
+    @Test
+    void movesTheWorkersOfABrokerThatReachesNoOwner() {
+        List<String> handledTaskKeys = new ArrayList<>();
+        SimulatedBroker cutOff = scenario.cluster.getBroker("broker-0");
+        scenario.startWorker("worker", cutOff, task -> CompletableFuture.completedFuture(handledTaskKeys.add(task.taskKey())));
+        for (String owner : List.of("broker-1", "broker-2")) scenario.cluster.getNetwork().block("broker-0", owner);
+        scenario.runUntil(() -> listShards("broker-0").isEmpty());
+
+        assertTrue(scenario.call(scenario.cluster.getBroker("broker-1"), Scenario.createEnqueue("key", "task")).hasEnqueueTask());
+        scenario.runUntil(scenario.cluster.getState()::isDrained);
+        assertEquals(List.of("task"), handledTaskKeys);
     }
 
     /** Returns the most shards that broker-0 gains or loses in one tick, until it has {@code finalCount}. */

@@ -84,6 +84,10 @@ final class ClientStream implements LinkListener<ClientFrame> {
         gateway.removeStream(this);
     }
 
+    boolean isGoingAway() {
+        return isGoingAway;
+    }
+
     void sendGoAway() {
         if (isGoingAway) return;
         isGoingAway = true;

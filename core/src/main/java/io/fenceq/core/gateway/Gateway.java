@@ -35,6 +35,10 @@ public final class Gateway implements Role {
 
     private static final long STREAM_CHECK_INTERVAL = 100 * MILLISECOND;
 
+    // 2,000 workers that reconnect at once delay all tasks by a second. See journal/placement.md.
+    private static final int MAX_DRAINING_CHECKS = 50;
+    private static final int MIN_GO_AWAYS_PER_CHECK = 4;
+
     final RequestValidator validator;
     final WorkerPools pools;
 
@@ -52,6 +56,7 @@ public final class Gateway implements Role {
     private final Executor executor;
     private final AuditListener auditListener;
     private int nextCallId;
+    private int goAwaysPerCheck;
     private boolean isDraining;
 
     public Gateway(
@@ -72,7 +77,7 @@ public final class Gateway implements Role {
         validator = new RequestValidator(context);
         var membership = new KnownMembership(context, identity.brokerIncarnation, snapshot);
         pools = new WorkerPools(context, membership, identity.index, peers, outbox);
-        var directory = new QueueDirectory(context, pools.router);
+        QueueDirectory directory = pools.directory;
         queueRequests = new QueueRequests(pools.router, directory);
         taskRequests = new TaskRequests(pools.router, directory, validator);
         taskListings = new TaskListings(directory, taskRequests);
@@ -159,7 +164,8 @@ public final class Gateway implements Role {
     public void startDraining() {
         isDraining = true;
         polls.startDraining();
-        streams.forEach(ClientStream::sendGoAway);
+        goAwaysPerCheck = Math.max(MIN_GO_AWAYS_PER_CHECK, streams.size() / MAX_DRAINING_CHECKS + 1);
+        sendGoAways(goAwaysPerCheck);
     }
 
     @Override
@@ -222,12 +228,18 @@ public final class Gateway implements Role {
         return isDraining || pools.router.isIsolated();
     }
 
+    private void sendGoAways(int maxCount) {
+        streams.stream()
+                .filter(stream -> !stream.isGoingAway())
+                .limit(maxCount)
+                .toList()
+                .forEach(ClientStream::sendGoAway);
+    }
+
     private void checkStreams() {
-        boolean isRefusing = isRefusingStreams();
-        for (ClientStream stream : List.copyOf(streams)) {
-            if (isRefusing) stream.sendGoAway();
-            stream.checkLiveness();
-        }
+        if (pools.router.isIsolated()) sendGoAways(streams.size());
+        else if (isDraining) sendGoAways(goAwaysPerCheck);
+        List.copyOf(streams).forEach(ClientStream::checkLiveness);
         if (!streams.isEmpty()) streamTimer.scheduleWithin(STREAM_CHECK_INTERVAL);
     }
 }

@@ -47,6 +47,10 @@ final class KnownMembership {
         return snapshot.incarnations().contains(memberIncarnation);
     }
 
+    boolean isExcluded(long memberIncarnation) {
+        return snapshot.placement().isExcluded(memberIncarnation);
+    }
+
     @Nullable
     Member getOwner(int shard) {
         return snapshot.placement().getOwner(shard);

@@ -37,6 +37,7 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     private long ownerLagNanos;
     private int silentCheckCount;
     private int idleCheckCount;
+    private boolean hasReceivedFrame;
     private boolean isClosed;
 
     OwnerLink(Router router, Member member, PeerConnector peers) {
@@ -51,7 +52,8 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         writer = new FrameWriter<>(router.outbox, peers.connect(member, this), GatewayFrame.newBuilder());
         writer.append()
                 .setGatewayId(router.membership.getIncarnation() + router.gatewayIndex)
-                .setGatewayIndex(router.gatewayIndex);
+                .setGatewayIndex(router.gatewayIndex)
+                .setPing(router.failures.hasFailed(incarnation));
     }
 
     GatewayFrame.Builder append() {
@@ -74,6 +76,8 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
 
     @Override
     public void onFrame(OwnerFrame frame) {
+        if (!hasReceivedFrame) router.failures.recordFirstFrame(incarnation);
+        hasReceivedFrame = true;
         silentCheckCount = 0;
         idleCheckCount = 0;
         ownerLagNanos = frame.getLagNanos();
@@ -97,6 +101,7 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         if (isClosed) return;
         isClosed = true;
         writer.close();
+        router.failures.recordFailure(incarnation, silentCheckCount);
         router.removeLink(this);
         List<Router.Step> steps = List.copyOf(stepsById.values());
         stepsById.clear();

@@ -62,13 +62,14 @@ final class PollSession extends Session {
     }
 
     void start(Collection<OwnerLink> owners) {
-        polls.pools.addSession(this);
         for (OwnerLink link : owners) {
+            pool.subscriptions.subscribe(link);
             long probeId = polls.pools.createId();
             link.pollsByProbeId.put(probeId, this);
             link.append().addProbes(Probe.newBuilder().setProbeId(probeId).setPoolId(pool.id));
             pendingProbeCount++;
         }
+        polls.pools.addSession(this);
         offerCredits();
     }
 

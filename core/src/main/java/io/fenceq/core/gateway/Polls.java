@@ -14,13 +14,13 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.store.Member;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -131,15 +131,10 @@ final class Polls {
     }
 
     private Collection<OwnerLink> findOwners(List<QueueRoute> routes) {
-        Set<OwnerLink> links = new LinkedHashSet<>();
-        for (QueueRoute route : routes) {
-            for (int partition = 0; partition < route.partitionCount(); partition++) {
-                Member owner = pools.router.membership.getOwner(route.getShard(partition));
-                OwnerLink link = owner == null ? null : pools.router.openLink(owner);
-                if (link != null) links.add(link);
-            }
-        }
-        return links;
+        return pools.router.findOwners(routes).stream()
+                .map(pools.router::openLink)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void finishPoll(PollSession session, @Nullable RequestKey key, Exchange exchange) {

@@ -61,6 +61,17 @@ final class QueueDirectory {
         else laterWaiters.add(waiter);
     }
 
+    /** Like {@link #resolve}, but asks the catalog even if the route is cached. */
+    void refreshRoute(Call call, String name, Consumer<QueueRoute> onRoute) {
+        var request = ShardRequest.newBuilder()
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name).setIsStaleAllowed(true));
+        callCatalog(
+                call,
+                name,
+                request,
+                queue -> queue.map(this::toRoute).ifPresentOrElse(onRoute, () -> failNotFound(call, name)));
+    }
+
     /** Passes on the queue's current descriptor, or fails {@code call}. */
     void lookUp(Call call, String name, Consumer<QueueDescriptor> onQueue) {
         var request = ShardRequest.newBuilder()

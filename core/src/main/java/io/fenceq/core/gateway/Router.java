@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,7 @@ final class Router {
     final int gatewayIndex;
     final FrameWriter.Outbox outbox;
     final Listener listener;
+    final LinkFailures failures = new LinkFailures(this);
 
     private final PeerConnector peers;
     private final Map<Long, OwnerLink> linksByIncarnation = new LinkedHashMap<>();
@@ -109,6 +112,17 @@ final class Router {
         return linksByIncarnation.values();
     }
 
+    Set<Member> findOwners(List<QueueRoute> routes) {
+        Set<Member> owners = new LinkedHashSet<>();
+        for (QueueRoute route : routes) {
+            for (int partition = 0; partition < route.partitionCount(); partition++) {
+                Member owner = membership.getOwner(route.getShard(partition));
+                if (owner != null) owners.add(owner);
+            }
+        }
+        return owners;
+    }
+
     /** Returns the link to {@code member}, or null if its last link failed a moment ago. */
     @Nullable
     OwnerLink openLink(Member member) {
@@ -131,9 +145,10 @@ final class Router {
         highestPeerViewVersion = Math.max(highestPeerViewVersion, version);
     }
 
-    /** Returns whether this broker cannot reach the store although another broker can. */
+    /** Returns whether this broker cannot reach the store although another broker can, or cannot reach an owner. */
     boolean isIsolated() {
-        return highestPeerViewVersion > membership.getView().version() && !membership.isViewFresh();
+        return (highestPeerViewVersion > membership.getView().version() && !membership.isViewFresh())
+                || failures.isCutOff();
     }
 
     void handleResponse(Step step, ShardResponse response) {
@@ -210,6 +225,7 @@ final class Router {
 
     private void checkLinks() {
         for (OwnerLink link : List.copyOf(getLinks())) link.checkDeadlines();
+        failures.checkPeers();
         checkTimer.scheduleWithin(CHECK_INTERVAL);
     }
 }

@@ -39,7 +39,7 @@ final class StreamSession extends Session {
         this.stream = stream;
         this.subscription = subscription;
         pools.addSession(this);
-        if (subscription.getResumed()) pools.reportInterruption(id, true);
+        if (subscription.getResumed()) pools.reportResumption(this);
     }
 
     void observeWorkerTime(long workerTimeMillis) {
@@ -83,7 +83,7 @@ final class StreamSession extends Session {
         stop();
         pools.removeSession(this);
         pools.leavePool(pool);
-        pools.reportInterruption(id, false);
+        pools.reportInterruption(this);
     }
 
     @Override

@@ -37,6 +37,10 @@ final class WorkerPool {
 
     final long id;
     final List<String> selectors;
+    final PoolSubscriptions subscriptions;
+    /** The sessions that receive lease notices. A finished poll can be among them. */
+    final Set<Session> sessions = new LinkedHashSet<>();
+
     int sessionCount;
     long idleSinceNanos;
     boolean isChanged;
@@ -55,6 +59,7 @@ final class WorkerPool {
         this.pools = pools;
         this.id = id;
         this.selectors = selectors;
+        subscriptions = new PoolSubscriptions(pools, this);
     }
 
     boolean hasAnnouncedTasks() {
@@ -62,7 +67,12 @@ final class WorkerPool {
     }
 
     boolean isUnused() {
-        return sessionCount == 0 && outstandingCredits == 0;
+        return sessionCount == 0 && sessions.isEmpty() && outstandingCredits == 0;
+    }
+
+    boolean hasCreditsAt(OwnerLink link) {
+        Supply supply = suppliesByLink.get(link);
+        return supply != null && supply.outstandingCredits > 0;
     }
 
     /** Changes the free credits of {@code session} by {@code delta}. */
@@ -84,6 +94,7 @@ final class WorkerPool {
     }
 
     void setAnnouncedTasks(OwnerLink link, int taskCount) {
+        if (!subscriptions.getLinks().contains(link)) return;
         Supply supply = suppliesByLink.computeIfAbsent(link, Supply::new);
         supply.announcedTasks = taskCount;
         supply.hasTasks = taskCount > 0;

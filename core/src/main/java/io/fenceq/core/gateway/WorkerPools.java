@@ -12,7 +12,6 @@ import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditReturn;
 import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.OwnerFrame;
-import io.fenceq.core.proto.PoolSubscription;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.store.Member;
 import java.util.ArrayDeque;
@@ -30,6 +29,7 @@ final class WorkerPools implements Router.Listener {
 
     final Context context;
     final Router router;
+    final QueueDirectory directory;
 
     private final Map<List<String>, WorkerPool> poolsBySelectors = new HashMap<>();
     private final Map<Long, WorkerPool> poolsById = new LinkedHashMap<>();
@@ -46,8 +46,9 @@ final class WorkerPools implements Router.Listener {
             FrameWriter.Outbox outbox) {
         this.context = context;
         router = new Router(context, membership, gatewayIndex, peers, outbox, this);
+        directory = new QueueDirectory(context, router);
         maintenanceTimer = context.timers.create(this::maintainPools);
-        membership.addListener(this::connectToOwners);
+        membership.addListener(this::applyView);
     }
 
     long createId() {
@@ -62,7 +63,7 @@ final class WorkerPools implements Router.Listener {
             pool = new WorkerPool(this, createId(), key);
             poolsBySelectors.put(key, pool);
             poolsById.put(pool.id, pool);
-            for (OwnerLink link : router.getLinks()) subscribe(link, pool);
+            pool.subscriptions.start();
             connectToOwners();
             maintenanceTimer.scheduleWithin(MAINTENANCE_INTERVAL);
         }
@@ -78,10 +79,12 @@ final class WorkerPools implements Router.Listener {
     /** Makes {@code session} receive its notices. */
     void addSession(Session session) {
         sessionsById.put(session.id, session);
+        session.pool.sessions.add(session);
     }
 
     void removeSession(Session session) {
         sessionsById.remove(session.id, session);
+        session.pool.sessions.remove(session);
     }
 
     /** Closes the stream of a session that has opened another, here or at another gateway. */
@@ -89,12 +92,16 @@ final class WorkerPools implements Router.Listener {
         if (sessionsById.get(sessionId) instanceof StreamSession session) session.stream.close();
     }
 
-    /** Asks every owner for notices of the session's leases. */
-    void reportInterruption(long sessionId, boolean isResumedHere) {
-        for (OwnerLink link : router.getLinks()) {
-            link.append().addInterruptedSessionIds(sessionId);
-            if (isResumedHere) link.append().addResumedSessionIds(sessionId);
-        }
+    /** Asks the owners of the session's pool for notices of its leases. */
+    void reportInterruption(Session session) {
+        for (OwnerLink link : session.pool.subscriptions.getLinks())
+            link.append().addInterruptedSessionIds(session.id);
+    }
+
+    /** Also tells every broker, because any of them may still have the session's previous stream. */
+    void reportResumption(Session session) {
+        reportInterruption(session);
+        for (OwnerLink link : router.getLinks()) link.append().addResumedSessionIds(session.id);
     }
 
     void markChanged(WorkerPool pool) {
@@ -112,15 +119,16 @@ final class WorkerPools implements Router.Listener {
 
     @Override
     public void onLinkOpened(OwnerLink link) {
-        for (WorkerPool pool : poolsById.values()) subscribe(link, pool);
-        // The notices that the owner sent while there was no link are lost.
-        for (long sessionId : sessionsById.keySet()) link.append().addInterruptedSessionIds(sessionId);
+        for (WorkerPool pool : poolsById.values()) pool.subscriptions.onLinkOpened(link);
     }
 
     @Override
     public void onLinkClosed(OwnerLink link) {
         for (OutstandingPull pull : List.copyOf(link.pullsById.values())) returnCredits(pull, pull.credits, true);
-        for (WorkerPool pool : poolsById.values()) pool.removeLink(link);
+        for (WorkerPool pool : poolsById.values()) {
+            pool.removeLink(link);
+            pool.subscriptions.onLinkClosed(link);
+        }
         link.pollsByProbeId.values().forEach(PollSession::onProbeAnswered);
     }
 
@@ -131,7 +139,7 @@ final class WorkerPools implements Router.Listener {
             if (!router.observeTenure(handOut.getShard(), handOut.getTenureEpoch())) {
                 // The worker may have claimed this attempt from the later owner, finished it and forgotten it.
                 returnCredits(pull, 1, true);
-                reportInterruption(pull.session.id, false);
+                reportInterruption(pull.session);
                 continue;
             }
             boolean hasEnded = pull.session.pool.settleCredits(pull, 1, true);
@@ -155,6 +163,10 @@ final class WorkerPools implements Router.Listener {
             WorkerPool pool = poolsById.get(announcement.getPoolId());
             if (pool != null) pool.setAnnouncedTasks(link, announcement.getTaskCount());
         }
+        for (long poolId : frame.getOutdatedPoolIdsList()) {
+            WorkerPool pool = poolsById.get(poolId);
+            if (pool != null) pool.subscriptions.onQueueDeleted();
+        }
         for (long sessionId : frame.getMovedSessionIdsList()) closeSession(sessionId);
         for (long probeId : frame.getAnsweredProbeIdsList()) {
             requireNonNull(link.pollsByProbeId.remove(probeId)).onProbeAnswered();
@@ -167,10 +179,9 @@ final class WorkerPools implements Router.Listener {
         if (hasEnded) pull.session.onPullEnded();
     }
 
-    private static void subscribe(OwnerLink link, WorkerPool pool) {
-        link.append()
-                .addSubscriptions(
-                        PoolSubscription.newBuilder().setPoolId(pool.id).addAllSelectors(pool.selectors));
+    private void applyView() {
+        for (WorkerPool pool : poolsById.values()) pool.subscriptions.onViewChanged();
+        connectToOwners();
     }
 
     private void connectToOwners() {
@@ -181,11 +192,13 @@ final class WorkerPools implements Router.Listener {
     private void maintainPools() {
         long nowNanos = context.getNanos();
         for (WorkerPool pool : List.copyOf(poolsById.values())) {
+            pool.subscriptions.unsubscribeUnneededLinks();
             if (!pool.isUnused() || nowNanos - pool.idleSinceNanos < POOL_LINGER) continue;
             poolsById.remove(pool.id);
             poolsBySelectors.remove(pool.selectors);
-            for (OwnerLink link : router.getLinks()) link.append().addClosedPoolIds(pool.id);
+            pool.subscriptions.close();
         }
+        router.outbox.flush();
         connectToOwners();
         if (!poolsById.isEmpty()) maintenanceTimer.scheduleWithin(MAINTENANCE_INTERVAL);
     }

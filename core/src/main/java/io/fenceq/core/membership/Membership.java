@@ -3,6 +3,7 @@ package io.fenceq.core.membership;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Membership {
     private static final long HEARTBEAT_INTERVAL = 200 * MILLISECOND;
     private static final long MAX_VIEW_AGE = 1_500 * MILLISECOND;
+    private static final int MAX_REPORTED_PEERS = 32;
 
     private final Context context;
     private final Store store;
@@ -101,6 +104,7 @@ public final class Membership {
         Member published = membersByIncarnation.get(self.incarnation());
         return isViewFresh()
                 && participation.isActive()
+                && !placement.isExcluded(self.incarnation())
                 && published != null
                 && !published.isDraining()
                 && Peer.decode(published).state().getWithheldStepCount() == 0;
@@ -124,6 +128,14 @@ public final class Membership {
     public void recordRequests(int shard, int requestCount) {
         loadBalancer.recordRequests(shard, requestCount);
         totalRequestCount += requestCount;
+    }
+
+    /** Publishes which members this broker's gateways do not reach. */
+    public void reportUnreachablePeers(SortedSet<Long> incarnations) {
+        publishState(state.toBuilder()
+                .clearUnreachableIncarnations()
+                .addAllUnreachableIncarnations(Iterables.limit(incarnations, MAX_REPORTED_PEERS))
+                .build());
     }
 
     long getRequestCount() {

@@ -26,9 +26,7 @@ public final class Placement {
     /** The members that may have shards, sorted by name. */
     final List<Peer> candidates;
 
-    /** The incarnations of the members that have no shards because of broken links. */
-    final Set<Long> excludedIncarnations;
-
+    private final Set<Long> excludedIncarnations;
     private final Map<Integer, ShardTransfer> latestTransfersByShard = new HashMap<>();
     // The hash costs shards times brokers, and most views change only a placement state.
     private final Map<List<String>, int[]> ownerIndexesByNames = new HashMap<>();
@@ -66,6 +64,11 @@ public final class Placement {
     /** Returns null if there are no members. */
     public @Nullable Member getOwner(int shard) {
         return ownersByShard.length == 0 ? null : ownersByShard[shard];
+    }
+
+    /** Returns whether a member has no shards because of broken links. */
+    public boolean isExcluded(long incarnation) {
+        return excludedIncarnations.contains(incarnation);
     }
 
     List<Member> listOwners() {

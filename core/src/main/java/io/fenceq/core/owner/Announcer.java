@@ -2,6 +2,7 @@ package io.fenceq.core.owner;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.Announcement;
@@ -72,6 +73,10 @@ final class Announcer {
         clearAnnouncement(subscriber);
         pullingSubscribers.removeIf(subscriber::equals);
         if (awaited.isEmpty()) timeoutTimer.cancel();
+    }
+
+    Iterable<Subscriber> getSubscribers() {
+        return Iterables.concat(unannounced, awaited, overdue);
     }
 
     int getSubscriberCount() {

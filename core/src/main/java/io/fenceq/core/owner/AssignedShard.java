@@ -128,8 +128,8 @@ final class AssignedShard implements ShardListener {
     }
 
     @Override
-    public void onLeaseNotice(SessionNotice notice) {
-        owner.broadcastNotice(notice);
+    public void onLeaseNotice(QueuePartition partition, SessionNotice notice) {
+        owner.dispatcher.sendNotice(partition, notice);
     }
 
     private LeaseAcquisition startAcquisition() {

@@ -5,6 +5,7 @@ import static io.fenceq.core.common.Context.SECOND;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PoolSubscription;
+import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.shard.QueuePartition;
 import io.fenceq.core.shard.ShardResources;
 import io.fenceq.protocol.v1.TaskState;
@@ -49,8 +50,21 @@ final class Dispatcher {
         for (Subscription subscription : index.getSubscriptions(partition)) {
             subscription.readyPartitions.remove(partition);
             if (subscription.loadingPartitions.remove(partition)) markChanged(subscription);
+            if (!partition.isDeleted()) continue;
+            for (Subscriber subscriber : subscription.announcer.getSubscribers())
+                subscriber.connection.append().addOutdatedPoolIds(subscriber.poolId);
         }
         index.removePartition(partition);
+    }
+
+    /** The owner does not know where a session is connected, only that its gateway subscribes to the partition. */
+    void sendNotice(QueuePartition partition, SessionNotice notice) {
+        Set<GatewayConnection> connections = new LinkedHashSet<>();
+        for (Subscription subscription : index.getSubscriptions(partition)) {
+            for (Subscriber subscriber : subscription.announcer.getSubscribers())
+                connections.add(subscriber.connection);
+        }
+        for (GatewayConnection connection : connections) connection.append().addNotices(notice);
     }
 
     void markReady(QueuePartition partition) {

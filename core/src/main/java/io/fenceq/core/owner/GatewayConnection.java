@@ -23,6 +23,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
     private final FrameWriter<OwnerFrame, OwnerFrame.Builder> writer;
     private final Map<Long, Subscriber> subscribersByPoolId = new LinkedHashMap<>();
     private final Map<Long, PendingPull> pullsById = new LinkedHashMap<>();
+    private List<Long> unreachablePeers = List.of();
     private long gatewayId;
     private long incarnation;
     private boolean isRegistered;
@@ -49,6 +50,10 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         return writer.append(bytes)
                 .setViewVersion(owner.membership.getView().version())
                 .setLagNanos(owner.context.timers.getLagNanos());
+    }
+
+    List<Long> getUnreachablePeers() {
+        return unreachablePeers;
     }
 
     boolean isWritable() {
@@ -95,6 +100,10 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         }
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (long sessionId : frame.getResumedSessionIdsList()) owner.reportMovedSession(sessionId, this);
+        if (frame.hasUnreachablePeers()) {
+            unreachablePeers = frame.getUnreachablePeers().getIncarnationsList();
+            owner.updateUnreachablePeers();
+        }
         if (frame.getPing()) append();
     }
 

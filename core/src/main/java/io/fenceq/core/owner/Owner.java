@@ -13,7 +13,6 @@ import io.fenceq.core.monitoring.BacklogSurvey;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.OwnerReport;
-import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.Shard;
@@ -28,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The owner role of a broker: it holds the shards that placement assigns to it, and serves all gateways from them. */
@@ -118,7 +119,7 @@ public final class Owner {
 
     void removeConnection(long gatewayId) {
         connectionsByGatewayId.remove(gatewayId);
-        localConnectionsByGatewayId.remove(gatewayId);
+        if (localConnectionsByGatewayId.remove(gatewayId) != null) updateUnreachablePeers();
         interruptedGateways.add(gatewayId);
         noticeTimer.scheduleWithin(NOTICE_DELAY);
     }
@@ -135,10 +136,11 @@ public final class Owner {
         }
     }
 
-    /** The owner does not know where a session is connected. */
-    void broadcastNotice(SessionNotice notice) {
-        for (GatewayConnection connection : connectionsByGatewayId.values())
-            connection.append().addNotices(notice);
+    void updateUnreachablePeers() {
+        SortedSet<Long> incarnations = new TreeSet<>();
+        for (GatewayConnection connection : localConnectionsByGatewayId.values())
+            incarnations.addAll(connection.getUnreachablePeers());
+        membership.reportUnreachablePeers(incarnations);
     }
 
     private void describeOwner(int historySeconds, Consumer<ShardResponse.Builder> responder) {

@@ -55,6 +55,10 @@ public final class QueuePartition extends Row {
         return shard.getId();
     }
 
+    public boolean isDeleted() {
+        return getDescriptor().getStatus() == QueueDescriptor.Status.DELETED;
+    }
+
     public long getQueueId() {
         return descriptor.getQueueId();
     }

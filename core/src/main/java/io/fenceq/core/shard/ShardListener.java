@@ -18,5 +18,5 @@ public interface ShardListener {
     void onTasksReady(QueuePartition partition);
 
     /** A committed lease whose hand-out may have been lost. */
-    void onLeaseNotice(SessionNotice notice);
+    void onLeaseNotice(QueuePartition partition, SessionNotice notice);
 }

@@ -99,7 +99,7 @@ final class TaskDeadlines {
                         .setAttempt(task.record.getAttempt())
                         .setReceipt(task.formatReceipt()))
                 .build();
-        shard.tenure.afterCommit(() -> shard.listener.onLeaseNotice(notice));
+        shard.tenure.afterCommit(() -> shard.listener.onLeaseNotice(partition, notice));
     }
 
     private void wakeBy(long shardTimeMillis) {

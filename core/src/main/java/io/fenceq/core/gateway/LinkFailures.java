@@ -1,0 +1,67 @@
+package io.fenceq.core.gateway;
+
+import io.fenceq.core.proto.UnreachablePeers;
+import io.fenceq.store.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps connecting to the members whose links have failed, and reports those that stay silent to this gateway's broker.
+ * Placement then takes the shards from one end of each such link.
+ */
+final class LinkFailures {
+    /** In checks of 100 ms. It exceeds the time in which a dead broker leaves the view, and is below a call's timeout. */
+    private static final int SILENT_CHECKS_BEFORE_REPORT = 30;
+
+    private final Router router;
+    private final Map<Long, Integer> silentCheckCountsByIncarnation = new LinkedHashMap<>();
+    private List<Long> unreachableIncarnations = List.of();
+
+    LinkFailures(Router router) {
+        this.router = router;
+    }
+
+    void recordFailure(long incarnation, int silentCheckCount) {
+        if (incarnation == router.membership.getIncarnation()) return;
+        silentCheckCountsByIncarnation.putIfAbsent(incarnation, silentCheckCount);
+    }
+
+    void recordFirstFrame(long incarnation) {
+        silentCheckCountsByIncarnation.remove(incarnation);
+    }
+
+    boolean hasFailed(long incarnation) {
+        return silentCheckCountsByIncarnation.containsKey(incarnation);
+    }
+
+    /** Returns whether placement has excluded this broker, and kept one that this gateway does not reach. */
+    boolean isCutOff() {
+        return router.membership.isExcluded(router.membership.getIncarnation())
+                && !unreachableIncarnations.stream().allMatch(router.membership::isExcluded);
+    }
+
+    void checkPeers() {
+        if (silentCheckCountsByIncarnation.isEmpty() && unreachableIncarnations.isEmpty()) return;
+        silentCheckCountsByIncarnation.keySet().removeIf(incarnation -> !router.membership.isMember(incarnation));
+        silentCheckCountsByIncarnation.replaceAll(
+                (incarnation, count) -> Math.min(count + 1, SILENT_CHECKS_BEFORE_REPORT));
+        boolean hasReported = !unreachableIncarnations.isEmpty();
+        unreachableIncarnations = silentCheckCountsByIncarnation.entrySet().stream()
+                .filter(entry -> entry.getValue() == SILENT_CHECKS_BEFORE_REPORT)
+                .map(Map.Entry::getKey)
+                .toList();
+        boolean needsReport = hasReported || !unreachableIncarnations.isEmpty();
+        for (Member member : router.membership.getView().members()) {
+            if (hasFailed(member.incarnation())) {
+                router.openLink(member);
+            } else if (needsReport && member.incarnation() == router.membership.getIncarnation()) {
+                // Repeated with each check, because a report ends with its link.
+                OwnerLink link = router.openLink(member);
+                if (link == null) continue;
+                link.append()
+                        .setUnreachablePeers(UnreachablePeers.newBuilder().addAllIncarnations(unreachableIncarnations));
+            }
+        }
+    }
+}

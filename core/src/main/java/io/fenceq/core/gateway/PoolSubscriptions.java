@@ -1,0 +1,137 @@
+package io.fenceq.core.gateway;
+
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Selectors;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.PoolSubscription;
+import io.fenceq.store.Member;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owners at which one pool is subscribed: those of its queues' partitions if it names existing queues only, and
+ * otherwise all. So a pool per queue does not cost queues times brokers. See journal/scale.md.
+ */
+final class PoolSubscriptions {
+    /** A queue that is created again can lie in other shards. Its old owner reports that, unless a failure intervenes. */
+    private static final long MEAN_LOOK_UP_INTERVAL = 60 * SECOND;
+
+    private final WorkerPools pools;
+    private final WorkerPool pool;
+    private final Set<OwnerLink> links = new LinkedHashSet<>();
+    private final Timers.Timer lookUpTimer;
+
+    /** Null if the pool needs every owner, and empty until the first look-up ends. */
+    private @Nullable List<QueueRoute> routes;
+
+    private Set<Long> ownerIncarnations = Set.of();
+    private boolean mayHaveUnneededLinks;
+
+    /** Makes the results of earlier look-ups void. */
+    private int lookUpId;
+
+    PoolSubscriptions(WorkerPools pools, WorkerPool pool) {
+        this.pools = pools;
+        this.pool = pool;
+        lookUpTimer = pools.context.timers.create(this::lookUpRoutes);
+    }
+
+    void start() {
+        if (pool.selectors.stream().anyMatch(Selectors::isPrefix)) {
+            setRoutes(null);
+        } else {
+            routes = List.of();
+            lookUpRoutes();
+        }
+    }
+
+    Set<OwnerLink> getLinks() {
+        return links;
+    }
+
+    void subscribe(OwnerLink link) {
+        if (!links.add(link)) return;
+        mayHaveUnneededLinks |= !isNeeded(link);
+        link.append()
+                .addSubscriptions(
+                        PoolSubscription.newBuilder().setPoolId(pool.id).addAllSelectors(pool.selectors));
+        // The owner sends lease notices only to subscribers, so earlier ones are lost.
+        for (Session session : pool.sessions) link.append().addInterruptedSessionIds(session.id);
+    }
+
+    void onLinkOpened(OwnerLink link) {
+        if (isNeeded(link)) subscribe(link);
+    }
+
+    void onLinkClosed(OwnerLink link) {
+        links.remove(link);
+    }
+
+    void onViewChanged() {
+        if (routes != null) setRoutes(routes);
+    }
+
+    void onQueueDeleted() {
+        if (routes == null) return;
+        lookUpId++;
+        setRoutes(null);
+    }
+
+    /** The caller sends the frames before any further subscription, because an owner handles those first. */
+    void unsubscribeUnneededLinks() {
+        if (!mayHaveUnneededLinks || (routes != null && routes.isEmpty())) return;
+        mayHaveUnneededLinks = false;
+        for (OwnerLink link : List.copyOf(links)) {
+            if (isNeeded(link)) continue;
+            if (pool.hasCreditsAt(link)) {
+                mayHaveUnneededLinks = true;
+            } else {
+                links.remove(link);
+                pool.removeLink(link);
+                link.append().addClosedPoolIds(pool.id);
+            }
+        }
+    }
+
+    void close() {
+        lookUpId++;
+        lookUpTimer.cancel();
+        for (OwnerLink link : links) link.append().addClosedPoolIds(pool.id);
+    }
+
+    private boolean isNeeded(OwnerLink link) {
+        return routes == null || ownerIncarnations.contains(link.incarnation);
+    }
+
+    private void lookUpRoutes() {
+        int id = ++lookUpId;
+        lookUpTimer.scheduleWithin(MEAN_LOOK_UP_INTERVAL / 2 + pools.context.random.nextLong(MEAN_LOOK_UP_INTERVAL));
+        var call = new Call(pools.context, Principal.ANONYMOUS, failure -> {
+            if (id == lookUpId) setRoutes(null);
+        });
+        Steps.<String, QueueRoute>runAll(
+                pool.selectors, (name, onRoute) -> pools.directory.refreshRoute(call, name, onRoute), newRoutes -> {
+                    if (id == lookUpId) setRoutes(newRoutes);
+                });
+    }
+
+    private void setRoutes(@Nullable List<QueueRoute> newRoutes) {
+        routes = newRoutes;
+        if (newRoutes == null) {
+            pools.router.getLinks().forEach(this::subscribe);
+            return;
+        }
+        Set<Member> owners = pools.router.findOwners(newRoutes);
+        ownerIncarnations = owners.stream().map(Member::incarnation).collect(Collectors.toSet());
+        for (Member owner : owners) {
+            OwnerLink link = pools.router.openLink(owner);
+            if (link != null) subscribe(link);
+        }
+        mayHaveUnneededLinks = true;
+    }
+}

@@ -1,5 +1,7 @@
 package io.fenceq.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
 import io.fenceq.broker.BrokerSecurity;
@@ -8,13 +10,12 @@ import io.fenceq.store.WriteTimeouts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import static com.google.common.base.Preconditions.checkArgument;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -95,7 +96,11 @@ final class BrokerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        checkArgument(warmUpSeconds >= 0 && warmUpSeconds <= MAX_WARM_UP_SECONDS, "--warm-up-seconds must be 0 to %s but is %s", MAX_WARM_UP_SECONDS, warmUpSeconds);
+        checkArgument(
+                warmUpSeconds >= 0 && warmUpSeconds <= MAX_WARM_UP_SECONDS,
+                "--warm-up-seconds must be 0 to %s but is %s",
+                MAX_WARM_UP_SECONDS,
+                warmUpSeconds);
         StoreLocation location = StoreLocation.parse(store, new WriteTimeouts(timeouts.rate, timeouts.timeoutMillis));
         BrokerConfig config = new BrokerConfig(
                 name,
@@ -109,10 +114,14 @@ final class BrokerCommand implements Callable<Integer> {
         return runner.runNode(onFatalError -> {
             if (warmUpSeconds > 0) {
                 int taskCount = BrokerWarmUp.runTasks(Duration.ofSeconds(warmUpSeconds));
-                LoggerFactory.getLogger(BrokerCommand.class).info("The warm-up ran {} tasks", taskCount);
+                LoggerFactory.getLogger(BrokerCommand.class).debug("The warm-up ran {} tasks", taskCount);
             }
             return Broker.start(
-                config, security, eventLoop -> location.connect(eventLoop, security.transport(), name), onFatalError);});
+                    config,
+                    security,
+                    eventLoop -> location.connect(eventLoop, security.transport(), name),
+                    onFatalError);
+        });
     }
 
     private BrokerSecurity loadSecurity() throws IOException {

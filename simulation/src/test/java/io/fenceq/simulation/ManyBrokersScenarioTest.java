@@ -72,7 +72,10 @@ class ManyBrokersScenarioTest {
     void subscribesAPoolOfOneQueueOnlyAtItsOwner() {
         recreateQueue();
         Request.Builder request = Request.newBuilder();
-        request.getCreateQueueBuilder().setQueue("other").setOrderingGroup("other").setPartitionCount(1);
+        request.getCreateQueueBuilder()
+                .setQueue("other")
+                .setOrderingGroup("other")
+                .setPartitionCount(1);
         assertTrue(scenario.call(scenario.getOwner(), request).hasCreateQueue());
         startWorkers(CompletableFuture.completedFuture(true));
         scenario.scheduler.runFor(200 * MILLI);

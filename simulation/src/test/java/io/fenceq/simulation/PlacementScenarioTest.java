@@ -2,6 +2,7 @@ package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
@@ -13,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +81,8 @@ class PlacementScenarioTest {
     @Test
     void movesTheShardsOfABrokerThatGatewaysCannotReachAndReturnsThem() {
         List<Integer> shards = listShards("broker-0");
-        for (String gateway : List.of("broker-1", "broker-2")) scenario.cluster.getNetwork().block(gateway, "broker-0");
+        for (String gateway : List.of("broker-1", "broker-2"))
+            scenario.cluster.getNetwork().block(gateway, "broker-0");
 
         Request.Builder enqueue = Scenario.createEnqueue("key", "task");
         enqueue.getEnqueueTaskBuilder().setQueue("load-" + shards.get(0));
@@ -90,7 +91,8 @@ class PlacementScenarioTest {
         scenario.runUntil(() -> listShards("broker-0").isEmpty());
         assertFalse(scenario.cluster.getBroker("broker-0").getCore().isReady());
 
-        for (String gateway : List.of("broker-1", "broker-2")) scenario.cluster.getNetwork().unblock(gateway, "broker-0");
+        for (String gateway : List.of("broker-1", "broker-2"))
+            scenario.cluster.getNetwork().unblock(gateway, "broker-0");
         scenario.runUntil(() -> listShards("broker-0").equals(shards));
     }
 
@@ -98,11 +100,14 @@ class PlacementScenarioTest {
     void movesTheWorkersOfABrokerThatReachesNoOwner() {
         List<String> handledTaskKeys = new ArrayList<>();
         SimulatedBroker cutOff = scenario.cluster.getBroker("broker-0");
-        scenario.startWorker("worker", cutOff, task -> CompletableFuture.completedFuture(handledTaskKeys.add(task.taskKey())));
-        for (String owner : List.of("broker-1", "broker-2")) scenario.cluster.getNetwork().block("broker-0", owner);
+        scenario.startWorker(
+                "worker", cutOff, task -> CompletableFuture.completedFuture(handledTaskKeys.add(task.taskKey())));
+        for (String owner : List.of("broker-1", "broker-2"))
+            scenario.cluster.getNetwork().block("broker-0", owner);
         scenario.runUntil(() -> listShards("broker-0").isEmpty());
 
-        assertTrue(scenario.call(scenario.cluster.getBroker("broker-1"), Scenario.createEnqueue("key", "task")).hasEnqueueTask());
+        assertTrue(scenario.call(scenario.cluster.getBroker("broker-1"), Scenario.createEnqueue("key", "task"))
+                .hasEnqueueTask());
         scenario.runUntil(scenario.cluster.getState()::isDrained);
         assertEquals(List.of("task"), handledTaskKeys);
     }

@@ -176,18 +176,11 @@ public final class BacklogRun {
 
     private void measureTakeover() throws IOException, InterruptedException {
         if (cluster.getHttpAddresses().size() == 1) return;
-        String owner =
-                clients.getClient(0).getQueue(queues.get(0)).getPartitions(0).getOwner();
+        String owner = getFirstOwner();
         long startNanos = System.nanoTime();
         cluster.killBroker(owner);
         // A task that the old owner still accepted would end the measurement early.
-        while (clients.getClient(0)
-                .getQueue(queues.get(0))
-                .getPartitions(0)
-                .getOwner()
-                .equals(owner)) {
-            Thread.onSpinWait();
-        }
+        while (getFirstOwner().equals(owner)) Thread.onSpinWait();
         probe.enqueueToEachQueue();
         output.accept(String.format(
                 Locale.ROOT,
@@ -197,11 +190,30 @@ public final class BacklogRun {
         cluster.restartBroker(owner);
     }
 
+    /** The new owner's scans start among the rows that the drain has deleted. */
+    private void measureTakeoverDuringDrain(String owner, HandOutGaps gaps) throws IOException, InterruptedException {
+        if (cluster.getHttpAddresses().size() == 1) return;
+        gaps.forgetEndedGaps();
+        cluster.killBroker(owner);
+        TimeUnit.SECONDS.sleep(options.probeSeconds);
+        double gapSeconds = gaps.getMaxGapSeconds(queue -> clients.countTasks(List.of(queue), TaskCounts::getReady) > 0);
+        output.accept(String.format(Locale.ROOT, "Takeover during the drain: hand-outs of a queue stopped for at most %.2f s", gapSeconds));
+        cluster.restartBroker(owner);
+    }
+
+    private String getFirstOwner() {
+        return clients.getClient(0).getQueue(queues.get(0)).getPartitions(0).getOwner();
+    }
+
     private void drainBacklog() throws IOException, InterruptedException {
         long completedBefore = clients.countTasks(queues, TaskCounts::getCompleted);
         var probeTaskCount = new LongAdder();
+        var gaps = new HandOutGaps();
+        // Not later, because this query advances the watermark from which a new owner scans.
+        String owner = getFirstOwner();
         long startNanos = System.nanoTime();
         List<Worker> workers = clients.startWorkers(queues, options.slotCount, task -> {
+            gaps.recordHandOut(task.queue());
             if (!LatencyProbe.isProbeTask(task)) return tasks.handleTask(task);
             if (task.attempt() == 1) probeTaskCount.increment();
             return probe.handleTask(task);
@@ -210,6 +222,7 @@ public final class BacklogRun {
         output.accept(String.format(Locale.ROOT, "First hand-out after %.2f s", Waits.getSecondsSince(startNanos)));
         waitForProgress(tasks::getDeliveredCount, options.taskCount, options.maxDrainSeconds);
         reportRate("Drained", tasks.getDeliveredCount(), startNanos);
+        if (tasks.getDeliveredCount() < options.taskCount) measureTakeoverDuringDrain(owner, gaps);
         StressClients.stopWorkers(workers);
 
         tasks.checkNoViolation();

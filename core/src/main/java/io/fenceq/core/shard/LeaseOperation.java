@@ -22,6 +22,10 @@ final class LeaseOperation extends Operation {
         this.grant = grant;
     }
 
+    long getTaskId() {
+        return pointer.getTaskId();
+    }
+
     @Override
     void run() {
         TaskRow task = requireReadyTask(pointer);

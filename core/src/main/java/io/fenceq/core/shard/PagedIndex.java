@@ -92,6 +92,11 @@ final class PagedIndex {
         return window.isEmpty() ? null : window.first();
     }
 
+    /** Returns a lower bound on the entries that are not taken, of an index that is ordered by task ID alone. */
+    long getMinTaskId() {
+        return (window.isEmpty() ? cursor : window.first()).getTaskId();
+    }
+
     /** Takes the first entry out of the window. The caller adds it again unless its task leaves the index. */
     @Nullable
     TaskPointer takeFirst() {

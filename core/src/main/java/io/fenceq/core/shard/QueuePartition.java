@@ -15,6 +15,8 @@ import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of one queue: its descriptor, counts, watermarks and ready tasks. It stays in memory. */
@@ -32,7 +34,11 @@ public final class QueuePartition extends Row {
     // ID can become visible afterwards.
     private long readWatermark;
     private long ackWatermark;
+    private long minReadyTaskId;
+    private boolean isEvicted;
     private @Nullable PagedIndex readyTasks;
+    // Their tasks are still ready, but were taken from readyTasks. Those that have ended are removed lazily.
+    private @Nullable PriorityQueue<LeaseOperation> waitingLeases;
     private @Nullable BodyReadAhead bodyReadAhead;
     private long nextDispatchNanos;
     private int recentFailureCount;
@@ -97,7 +103,13 @@ public final class QueuePartition extends Row {
             bodyReadAhead.readAhead(pointer, index);
         }
         grant.onReserved(pointer.getBodyBytes());
-        shard.execute(new LeaseOperation(this, pointer, grant));
+        var lease = new LeaseOperation(this, pointer, grant);
+        shard.execute(lease);
+        if (!lease.isEnded()) {
+            if (waitingLeases == null)
+                waitingLeases = new PriorityQueue<>(Comparator.comparingLong(LeaseOperation::getTaskId));
+            waitingLeases.add(lease);
+        }
         return true;
     }
 
@@ -237,6 +249,7 @@ public final class QueuePartition extends Row {
         for (int i = 0; i < record.getTaskCountsCount(); i++) taskCounts[i] = record.getTaskCounts(i);
         readWatermark = record.getReadWatermark();
         ackWatermark = record.getAckWatermark();
+        minReadyTaskId = record.getMinReadyTaskId();
     }
 
     @Override
@@ -255,6 +268,8 @@ public final class QueuePartition extends Row {
         }
         var record =
                 PartitionRecord.newBuilder().setReadWatermark(readWatermark).setAckWatermark(ackWatermark);
+        updateMinReadyTaskId();
+        record.setMinReadyTaskId(minReadyTaskId);
         for (long count : taskCounts) record.addTaskCounts(count);
         mutations.put(recordKey, record.build().toByteArray(), Mutations.NEVER_EXPIRES);
     }
@@ -266,8 +281,23 @@ public final class QueuePartition extends Row {
 
     @Override
     void onEvicted() {
+        // The last commit of a hand-over is encoded after the index is discarded.
+        updateMinReadyTaskId();
+        isEvicted = true;
         rateTimer.cancel();
         if (readyTasks != null) readyTasks.discard();
+    }
+
+    private void updateMinReadyTaskId() {
+        if (readyTasks == null || isEvicted) return;
+        minReadyTaskId = countTasks(TaskState.READY) == 0 ? 0 : readyTasks.getMinTaskId();
+        if (waitingLeases == null) return;
+        // A closing shard ends its operations, and their tasks stay ready.
+        while (shard.isOpen()
+                && !waitingLeases.isEmpty()
+                && waitingLeases.element().isEnded()) waitingLeases.remove();
+        if (!waitingLeases.isEmpty())
+            minReadyTaskId = Math.min(minReadyTaskId, waitingLeases.element().getTaskId());
     }
 
     private void reportReadyTasks() {
@@ -281,7 +311,7 @@ public final class QueuePartition extends Row {
                     shard,
                     shard.resources.readyBudget,
                     pointer -> RowKeys.forPair(table, getQueueId(), pointer.getTaskId()),
-                    ackWatermark,
+                    Math.max(ackWatermark, minReadyTaskId),
                     countTasks(TaskState.READY) == 0);
         }
         return readyTasks;

@@ -120,7 +120,14 @@ final class ConsistentRows implements Invariant {
     private static void checkCounts(CommittedShard shard, long queueId, PartitionRecord partition) {
         long[] expectedCounts = new long[partition.getTaskCountsCount()];
         for (CommittedTask task : shard.tasks) {
-            if (task.queue.getQueueId() == queueId) expectedCounts[task.record.getStateValue()]++;
+            if (task.queue.getQueueId() != queueId) continue;
+            expectedCounts[task.record.getStateValue()]++;
+            checkInvariant(
+                    task.record.getState() != TaskState.READY
+                            || task.record.getTaskId() >= partition.getMinReadyTaskId(),
+                    "%s is below minReadyTaskId=%s",
+                    task,
+                    partition.getMinReadyTaskId());
         }
         for (int state = 0; state < expectedCounts.length; state++) {
             checkInvariant(

@@ -196,8 +196,10 @@ public final class BacklogRun {
         gaps.forgetEndedGaps();
         cluster.killBroker(owner);
         TimeUnit.SECONDS.sleep(options.probeSeconds);
-        double gapSeconds = gaps.getMaxGapSeconds(queue -> clients.countTasks(List.of(queue), TaskCounts::getReady) > 0);
-        output.accept(String.format(Locale.ROOT, "Takeover during the drain: hand-outs of a queue stopped for at most %.2f s", gapSeconds));
+        double gapSeconds =
+                gaps.getMaxGapSeconds(queue -> clients.countTasks(List.of(queue), TaskCounts::getReady) > 0);
+        output.accept(String.format(
+                Locale.ROOT, "Takeover during the drain: hand-outs of a queue stopped for at most %.2f s", gapSeconds));
         cluster.restartBroker(owner);
     }
 

@@ -12,7 +12,10 @@ final class HandOutGaps {
 
     void recordHandOut(String queue) {
         long nowNanos = System.nanoTime();
-        long gapNanos = nowNanos - lastNanosByQueue.computeIfAbsent(queue, name -> new AtomicLong(nowNanos)).getAndSet(nowNanos);
+        long gapNanos = nowNanos
+                - lastNanosByQueue
+                        .computeIfAbsent(queue, name -> new AtomicLong(nowNanos))
+                        .getAndSet(nowNanos);
         if (gapNanos > maxGapNanos.get()) maxGapNanos.accumulateAndGet(gapNanos, Math::max);
     }
 

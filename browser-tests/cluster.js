@@ -7,15 +7,16 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
-const FENCEQ = fileURLToPath(new URL("../bin/fenceq", import.meta.url));
+export const FENCEQ = fileURLToPath(new URL("../bin/fenceq", import.meta.url));
 
 export function runFenceq(...words) {
   return execFileSync(FENCEQ, words, { encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] });
 }
 
-export function startCluster() {
+export function startCluster(brokerCount) {
   const directory = mkdtempSync(join(tmpdir(), "fenceq-dashboard-"));
-  runFenceq("cluster", "up", "--secure", "--detach", "--brokers=2", "--base-port=0", `--data-dir=${directory}`);
+  const options = ["--secure", "--detach", `--brokers=${brokerCount}`, "--base-port=0", `--data-dir=${directory}`];
+  runFenceq("cluster", "up", ...options);
   const { nodes } = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
   const broker = nodes.find((node) => node.role === "broker");
   return {
@@ -36,4 +37,10 @@ export function launchBrowser() {
   const executablePath =
     process.env.FENCEQ_CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+}
+
+export async function signIn(page, origin, token) {
+  await page.goto(origin);
+  await page.getByLabel("Token").fill(token);
+  await page.getByRole("button", { name: "Sign in" }).click();
 }

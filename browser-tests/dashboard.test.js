@@ -6,7 +6,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { launchBrowser, runFenceq, startCluster } from "./cluster.js";
+import { launchBrowser, runFenceq, signIn, startCluster } from "./cluster.js";
 
 const TIMEOUT_MILLIS = 60_000;
 const MARKUP = `<img src=x onerror="document.title='injected'"></script>/?#&%\u202e`;
@@ -19,7 +19,7 @@ let api;
 const getPath = (relativePath) => fileURLToPath(new URL(relativePath, import.meta.url));
 
 before(async () => {
-  cluster = startCluster();
+  cluster = startCluster(2);
   browser = await launchBrowser();
   const extraHTTPHeaders = { Authorization: `Bearer ${cluster.adminToken}` };
   api = (await browser.newContext({ baseURL: cluster.origin, ignoreHTTPSErrors: true, extraHTTPHeaders })).request;
@@ -61,9 +61,7 @@ async function usePage(token, steps) {
     (message) => message.text().startsWith("Failed to load resource") || problems.push(message.text()),
   );
   page.on("request", (request) => request.url().startsWith(`${cluster.origin}/`) || problems.push(request.url()));
-  await page.goto(cluster.origin);
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Sign in" }).click();
+  await signIn(page, cluster.origin, token);
   await steps(page);
   assert.deepEqual(problems, []);
   await page.close();

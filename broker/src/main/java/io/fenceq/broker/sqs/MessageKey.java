@@ -48,7 +48,8 @@ record MessageKey(String messageId, String deduplicationId) {
         return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
     }
 
+    /** Includes the queue's ID, because a queue that is deleted and created again can repeat task IDs. */
     private static String formatIdentity(LeasedTask task) {
-        return task.getQueue() + "/" + task.getPartition() + "/" + task.getTaskId();
+        return task.getQueue() + "/" + task.getQueueId() + "/" + task.getPartition() + "/" + task.getTaskId();
     }
 }

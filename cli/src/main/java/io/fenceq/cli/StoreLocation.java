@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record StoreLocation(List<String> nodeAddresses, @Nullable DatabaseUrl database, WriteTimeouts timeouts) {
     static final String PARAMETER_LABEL = "NODES|URL";
     static final String DESCRIPTION = "The store nodes, as HOST:PORT,..., or a PostgreSQL database, as"
-            + " jdbc:postgresql://HOST/DATABASE?user=USER.";
+            + " jdbc:postgresql://HOST/DATABASE?user=USER&sslmode=verify-full.";
 
     /** This is not a picocli converter, whose error would quote a URL with its password. */
     static StoreLocation parse(String value, WriteTimeouts timeouts) {

@@ -1,8 +1,10 @@
 package io.fenceq.store.postgres;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.net.InetAddresses;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -10,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 
 /**
  * A JDBC URL whose parameters, which may include passwords, never appear in a message. The driver logs a URL that it
@@ -40,7 +44,7 @@ public final class DatabaseUrl {
         return store.startsWith("jdbc:") || store.contains("://");
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code url} is malformed */
+    /** Throws {@link IllegalArgumentException} if {@code url} is malformed, or names a remote host and no sslmode. */
     public static DatabaseUrl parse(String url) {
         List<String> parts = Splitter.on('?').limit(2).splitToList(url);
         if (!LOCATION_PATTERN.matcher(parts.get(0)).matches()) throw createSyntaxError();
@@ -54,7 +58,18 @@ public final class DatabaseUrl {
             }
         }
         parameters.putAll(FIXED_PARAMETERS);
-        if (Driver.parseURL(parts.get(0), new Properties()) == null) throw createSyntaxError();
+        Properties location = Driver.parseURL(parts.get(0), new Properties());
+        if (location == null) throw createSyntaxError();
+        // The driver's default, prefer, accepts any certificate and falls back to plaintext. ssl means verify-full.
+        boolean hasTlsChoice = parameters.containsKey("sslmode")
+                || Set.of("", "true").contains(parameters.getOrDefault("ssl", "false"));
+        for (String host : Splitter.on(',').split(PGProperty.PG_HOST.getOrDefault(location))) {
+            checkArgument(
+                    hasTlsChoice || isLoopback(host),
+                    "the database host %s is not a loopback address, so the URL requires sslmode=verify-full, or another"
+                            + " sslmode to accept that the network can read and change all tasks",
+                    host);
+        }
         return new DatabaseUrl(parts.get(0), parameters);
     }
 
@@ -73,6 +88,12 @@ public final class DatabaseUrl {
     @Override
     public String toString() {
         return location;
+    }
+
+    private static boolean isLoopback(String host) {
+        return host.equals("localhost")
+                || (InetAddresses.isUriInetAddress(host)
+                        && InetAddresses.forUriString(host).isLoopbackAddress());
     }
 
     private static IllegalArgumentException createSyntaxError() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Throwables;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,19 @@ class DatabaseUrlTest {
 
         assertEquals("jdbc:postgresql://127.0.0.1:1,[::1]:2/tasks", url.toString());
         assertTrue(url.hasPassword());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"db1", "localhost,192.0.2.1:5432", "[2001:db8::1]"})
+    void requiresTlsChoiceBeyondLoopback(String hosts) {
+        String location = "jdbc:postgresql://" + hosts + "/tasks";
+        for (String query : List.of("", "?user=a", "?ssl=false")) {
+            var failure = assertThrows(IllegalArgumentException.class, () -> DatabaseUrl.parse(location + query));
+            assertTrue(failure.getMessage().contains("requires sslmode=verify-full"), failure.getMessage());
+        }
+        for (String query : List.of("?sslmode=verify-full", "?sslmode=disable", "?ssl=true")) {
+            assertEquals(location, DatabaseUrl.parse(location + query).toString());
+        }
     }
 
     @ParameterizedTest

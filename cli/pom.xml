@@ -37,6 +37,16 @@
           </archive>
         </configuration>
       </plugin>
+      <!-- See NodeClassArchive. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>"-XX:SharedArchiveFile=${project.build.directory}/nodes.jsa" -Xlog:cds*=off</argLine>
+          <systemPropertyVariables>
+            <fenceq.classArchive>${project.build.directory}/nodes.jsa</fenceq.classArchive>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <!-- bin/fenceq fills lib/ from this list. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -13,5 +13,7 @@
   <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
   <!-- It would warn at every start about the v1alpha reflection service, which many tools need. -->
   <logger name="com.linecorp.armeria.server.grpc.GrpcServiceBuilder" level="ERROR"/>
+  <!-- It would warn when a certificate is reloaded, about a gauge of Armeria that nothing exports. -->
+  <logger name="io.micrometer" level="ERROR"/>
   <root level="WARN"><appender-ref ref="STDERR"/></root>
 </configuration>

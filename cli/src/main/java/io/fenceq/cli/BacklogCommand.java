@@ -2,28 +2,15 @@ package io.fenceq.cli;
 
 import io.fenceq.verification.stress.BacklogRun;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "backlog",
-        description = "Fill a local cluster without workers, kill an owner, and drain and check the backlog.",
-        sortOptions = false,
-        showDefaultValues = true)
-final class BacklogCommand implements Callable<Integer> {
-    @Spec
-    @SuppressWarnings("NullAway.Init") // picocli injects it.
-    CommandSpec command;
-
-    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The directory of the cluster.")
-    @SuppressWarnings("NullAway.Init")
-    Path dataDirectory;
-
+        description = "Fill a local cluster without workers, kill an owner, and drain and check the backlog.")
+final class BacklogCommand extends StressCommand {
     @Option(names = "--tasks", paramLabel = "N", description = "The size of the backlog.")
     int taskCount = 1_000_000;
 
@@ -57,7 +44,7 @@ final class BacklogCommand implements Callable<Integer> {
     int reclaimSeconds;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    void runBenchmark(RunningCluster cluster, Consumer<String> output) throws IOException, InterruptedException {
         var options = new BacklogRun.Options(
                 taskCount,
                 payloadBytes,
@@ -69,10 +56,6 @@ final class BacklogCommand implements Callable<Integer> {
                 maxDrainSeconds,
                 retentionMillis,
                 reclaimSeconds);
-        BacklogRun.run(
-                options,
-                new RunningCluster(dataDirectory),
-                command.commandLine().getOut()::println);
-        return 0;
+        BacklogRun.run(options, cluster, output);
     }
 }

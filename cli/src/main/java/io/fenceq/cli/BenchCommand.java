@@ -113,7 +113,7 @@ final class BenchCommand implements Callable<Integer> {
         // The default address or FENCEQ_ADDRESS may name a production cluster, so the target of a load is explicit.
         checkArgument(
                 connection.addresses != null || connection.dataDirectory != null,
-                "bench requires --address or --data-dir");
+                "bench requires --address or --data-dir; it ignores FENCEQ_ADDRESS, so that no load is accidental");
         List<Long> pids = new ArrayList<>();
         for (ClusterNode node : connection.readLocalNodes()) {
             PidFile.findProcess(ClusterLayout.getPidFile(Objects.requireNonNull(connection.dataDirectory), node.name()))

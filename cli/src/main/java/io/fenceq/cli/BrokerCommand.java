@@ -67,9 +67,6 @@ final class BrokerCommand implements Callable<Integer> {
                     + " The default is 0 with fewer than 4 cores.")
     int warmUpSeconds = Runtime.getRuntime().availableProcessors() < 4 ? 0 : 3;
 
-    @Mixin
-    NodeTlsOptions tls = new NodeTlsOptions();
-
     @Option(names = "--tokens", paramLabel = "FILE", description = "Require clients to present one of these tokens.")
     @Nullable
     Path tokensFile;
@@ -83,16 +80,7 @@ final class BrokerCommand implements Callable<Integer> {
     List<String> allowedHosts = new ArrayList<>();
 
     @Mixin
-    ListenPolicy listenPolicy = new ListenPolicy();
-
-    @Mixin
-    StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
-
-    @Mixin
-    NodeLogging logging = new NodeLogging();
-
-    @Mixin
-    NodeRunner runner = new NodeRunner();
+    NodeOptions node = new NodeOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -101,7 +89,8 @@ final class BrokerCommand implements Callable<Integer> {
                 "--warm-up-seconds must be 0 to %s but is %s",
                 MAX_WARM_UP_SECONDS,
                 warmUpSeconds);
-        StoreLocation location = StoreLocation.parse(store, new WriteTimeouts(timeouts.rate, timeouts.timeoutMillis));
+        StoreLocation location =
+                StoreLocation.parse(store, new WriteTimeouts(node.timeouts.rate, node.timeouts.timeoutMillis));
         BrokerConfig config = new BrokerConfig(
                 name,
                 listenAddress,
@@ -109,9 +98,9 @@ final class BrokerCommand implements Callable<Integer> {
                 advertisedHost,
                 clientThreadCount,
                 BrokerConfig.getDefaultBufferBudgetBytes());
-        logging.configureLogging(name);
+        node.logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();
-        return runner.runNode(onFatalError -> {
+        return node.runner.runNode(onFatalError -> {
             if (warmUpSeconds > 0) {
                 int taskCount = BrokerWarmUp.runTasks(Duration.ofSeconds(warmUpSeconds));
                 LoggerFactory.getLogger(BrokerCommand.class).debug("The warm-up ran {} tasks", taskCount);
@@ -125,12 +114,8 @@ final class BrokerCommand implements Callable<Integer> {
     }
 
     private BrokerSecurity loadSecurity() throws IOException {
-        TransportSecurity transport = tls.loadSecurity();
-        if (!transport.usesTls()) {
-            listenPolicy.checkUnprotectedAddress(listenAddress, NodeTlsOptions.OPTION_NAMES);
-            listenPolicy.checkUnprotectedAddress(peerListenAddress, NodeTlsOptions.OPTION_NAMES);
-        }
-        if (tokensFile == null) listenPolicy.checkUnprotectedAddress(listenAddress, "--tokens");
+        TransportSecurity transport = node.loadSecurity(listenAddress, peerListenAddress);
+        if (tokensFile == null) node.listenPolicy.checkUnprotectedAddress(listenAddress, "--tokens");
         return new BrokerSecurity(transport, tokensFile == null ? null : new TokenRegistry(tokensFile), allowedHosts);
     }
 }

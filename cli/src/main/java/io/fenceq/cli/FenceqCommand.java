@@ -1,8 +1,10 @@
 package io.fenceq.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fenceq.cli.output.TerminalText;
+import io.fenceq.transport.Handshake;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
@@ -17,7 +19,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The root of the command line. */
-@Command(name = "fenceq", description = "A distributed task queue with per-key order.")
+@Command(
+        name = "fenceq",
+        description = "A distributed task queue with per-key order.",
+        versionProvider = FenceqCommand.Version.class)
 public final class FenceqCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -47,6 +52,18 @@ public final class FenceqCommand {
             description = "Show this help.")
     boolean isHelpRequested;
 
+    @Option(names = "--version", versionHelp = true, description = "Show the release and its wire version.")
+    boolean isVersionRequested;
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            // Only the jar has a manifest.
+            String release = requireNonNullElse(Version.class.getPackage().getImplementationVersion(), "unpackaged");
+            return new String[] {"fenceq " + release + ", wire version " + Handshake.WIRE_VERSION};
+        }
+    }
+
     public static void main(String[] arguments) {
         System.exit(createCommandLine(arguments).execute(arguments));
     }
@@ -69,7 +86,11 @@ public final class FenceqCommand {
                         throw exception;
                     }
                     command.getErr().println(ERROR_PREFIX + describeFailure(exception));
-                    return 1;
+                    // A supervisor must not restart a node whose settings are invalid.
+                    boolean isNode = command.getCommandSpec().preprocessor() instanceof NodeSettings;
+                    return isNode && exception instanceof IllegalArgumentException
+                            ? ExitStatus.INVALID_ARGUMENT.code
+                            : ExitStatus.FAILURE.code;
                 });
     }
 

@@ -3,6 +3,7 @@ package io.fenceq.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.transport.Addresses;
+import java.io.IOException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
@@ -19,7 +20,7 @@ final class ListenPolicy {
     boolean isInsecureAccessAllowed;
 
     /** Checks the address of a port that lacks the protection that {@code missingOptions} would turn on. */
-    void checkUnprotectedAddress(String address, String missingOptions) {
+    void checkUnprotectedAddress(String address, String missingOptions) throws IOException {
         if (Addresses.isLoopback(address)) return;
         checkArgument(
                 isInsecureAccessAllowed,

@@ -9,8 +9,10 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -63,13 +65,19 @@ final class NodeJvm {
         if (coresPerNode == 0) command.add("-XX:TieredStopAtLevel=1");
         command.addAll(userOptions);
 
-        String classPath = Splitter.on(File.pathSeparatorChar)
-                .omitEmptyStrings()
-                .splitToStream(System.getProperty("java.class.path"))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
+        String classPath = getClassPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
         command.addAll(List.of("-cp", classPath, FenceqCommand.class.getName()));
         return command;
+    }
+
+    /** Returns this JVM's class path with the jars first, as a class data sharing archive requires. */
+    static List<Path> getClassPath() {
+        return Splitter.on(File.pathSeparatorChar)
+                .omitEmptyStrings()
+                .splitToStream(System.getProperty("java.class.path"))
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                .sorted(Comparator.comparing(entry -> Files.isDirectory(entry)))
+                .toList();
     }
 
     private static long computeHeapMebibytes(int nodeCount, String role) {

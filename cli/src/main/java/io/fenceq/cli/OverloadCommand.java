@@ -2,27 +2,14 @@ package io.fenceq.cli;
 
 import io.fenceq.verification.stress.OverloadRun;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "overload",
-        description = "Offer a local cluster a multiple of its capacity, and measure what that costs other queues.",
-        sortOptions = false,
-        showDefaultValues = true)
-final class OverloadCommand implements Callable<Integer> {
-    @Spec
-    @SuppressWarnings("NullAway.Init") // picocli injects it.
-    CommandSpec command;
-
-    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The directory of the cluster.")
-    @SuppressWarnings("NullAway.Init")
-    Path dataDirectory;
-
+        description = "Offer a local cluster a multiple of its capacity, and measure what that costs other queues.")
+final class OverloadCommand extends StressCommand {
     @Option(names = "--queues", paramLabel = "N", description = "The queues that share the load.")
     int queueCount = 12;
 
@@ -42,11 +29,10 @@ final class OverloadCommand implements Callable<Integer> {
     int stalledTaskCount = 2_000;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    void runBenchmark(RunningCluster cluster, Consumer<String> output) throws IOException, InterruptedException {
         OverloadRun.run(
                 new OverloadRun.Options(queueCount, slotCount, loadFactor, warmUpSeconds, seconds, stalledTaskCount),
-                new RunningCluster(dataDirectory).getHttpAddresses(),
-                command.commandLine().getOut()::println);
-        return 0;
+                cluster.getHttpAddresses(),
+                output);
     }
 }

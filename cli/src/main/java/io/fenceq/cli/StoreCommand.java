@@ -86,29 +86,14 @@ final class StoreCommand implements Callable<Integer> {
     int diskMebibytes;
 
     @Mixin
-    StoreTimeoutOptions timeouts = new StoreTimeoutOptions();
-
-    @Mixin
-    NodeTlsOptions tls = new NodeTlsOptions();
-
-    @Mixin
-    ListenPolicy listenPolicy = new ListenPolicy();
-
-    @Mixin
-    NodeLogging logging = new NodeLogging();
-
-    @Mixin
-    NodeRunner runner = new NodeRunner();
+    NodeOptions node = new NodeOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoreNodeOptions options = createNodeOptions();
-        logging.configureLogging(options.nodeName());
-        TransportSecurity security = tls.loadSecurity();
-        if (!security.usesTls()) {
-            listenPolicy.checkUnprotectedAddress(options.listenAddress(), NodeTlsOptions.OPTION_NAMES);
-        }
-        return runner.runNode(onFatalError -> StoreNode.start(options, security, onFatalError));
+        node.logging.configureLogging(options.nodeName());
+        TransportSecurity security = node.loadSecurity(options.listenAddress());
+        return node.runner.runNode(onFatalError -> StoreNode.start(options, security, onFatalError));
     }
 
     private StoreNodeOptions createNodeOptions() {
@@ -121,7 +106,7 @@ final class StoreCommand implements Callable<Integer> {
                 .withReplicaSet(ReplicaSet.parseText(replicaSet))
                 .withMemoryBudgetBytes((long) memoryMebibytes << 20)
                 .withDiskQuotaBytes((long) diskMebibytes << 20)
-                .withWriteTimeouts(timeouts.rate, timeouts.timeoutMillis);
+                .withWriteTimeouts(node.timeouts.rate, node.timeouts.timeoutMillis);
         return listenAddress == null ? options : options.withListenAddress(listenAddress);
     }
 

@@ -57,6 +57,17 @@ class ApiCommandTest {
     }
 
     @Test
+    void printsVersion() {
+        var output = new StringWriter();
+        assertEquals(
+                0,
+                FenceqCommand.createCommandLine()
+                        .setOut(new PrintWriter(output, true))
+                        .execute("--version"));
+        assertTrue(output.toString().matches("fenceq \\S+, wire version \\d+\\R"), output.toString());
+    }
+
+    @Test
     void leadsFromStuckAccountToRepair() throws Exception {
         runSuccessfully("queue create charges --group payments --partitions 4");
         runSuccessfully("queue create refunds --group payments");

@@ -23,10 +23,12 @@ import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Backup, restore and recovery, with real processes. */
 @Timeout(400)
+@ExtendWith(NodeClassArchive.class)
 class BackupTest {
     @TempDir
     Path directory;

@@ -18,10 +18,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that run a load and check its history, on real clusters. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@ExtendWith(NodeClassArchive.class)
 class CheckedCommandsTest {
     private static final String SMALL_REFERENCE = " --workload ../workloads/reference.json --rate 200"
             + " --warmup-seconds 0 --seconds 2 --set queues.count=40 --set workers.count=40";

@@ -24,10 +24,12 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands as processes, with one broker and one store node. */
 @Timeout(300)
+@ExtendWith(NodeClassArchive.class)
 class ClusterCommandTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

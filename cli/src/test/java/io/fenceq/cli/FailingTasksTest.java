@@ -47,11 +47,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses each repair operation through the SDK and through HTTP, and kills the queue's owner between the steps. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
+@ExtendWith(NodeClassArchive.class)
 class FailingTasksTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final ObjectMapper JSON = new ObjectMapper();

@@ -20,10 +20,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A store node whose share of the disk a backlog fills. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
+@ExtendWith(NodeClassArchive.class)
 class FullDiskTest {
     private static final String QUEUE = "payouts";
     private static final int DISK_MEBIBYTES = 256;

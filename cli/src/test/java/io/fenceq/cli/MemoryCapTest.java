@@ -41,10 +41,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two brokers with small heaps, which exit when they run out of memory, under input and output larger than that. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
+@ExtendWith(NodeClassArchive.class)
 class MemoryCapTest {
     private static final int HEAP_MEBIBYTES = 192;
     private static final int EMPTY_MESSAGE_COUNT = 4_000_000;

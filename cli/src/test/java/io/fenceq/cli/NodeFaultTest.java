@@ -53,6 +53,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Faults on one cluster of real processes, in which 5% of the store's writes time out. Each test runs beside a load
@@ -60,6 +61,7 @@ import org.junit.jupiter.api.Timeout;
  * so a hand-out that is lost in a crash must be recovered by a notice, and no task may run twice.
  */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
+@ExtendWith(NodeClassArchive.class)
 class NodeFaultTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Map<String, String> LOAD_OVERRIDES = Map.of(

@@ -52,7 +52,7 @@ class NodeSettingsTest {
         StoreCommand store = (StoreCommand) getCommand("store").userObject();
         assertEquals("010", store.name);
         assertEquals(Map.of("010", "a:1", "no", "b:2"), store.addressByNodeName);
-        assertFalse(store.listenPolicy.isInsecureAccessAllowed);
+        assertFalse(store.node.listenPolicy.isInsecureAccessAllowed);
     }
 
     @Test
@@ -108,7 +108,7 @@ class NodeSettingsTest {
 
     private String runFailingCommand(String... arguments) {
         StringWriter error = new StringWriter();
-        assertTrue(commandLine.setErr(new PrintWriter(error, true)).execute(arguments) != 0);
+        assertEquals(2, commandLine.setErr(new PrintWriter(error, true)).execute(arguments));
         assertEquals(1, error.toString().lines().count(), error.toString());
         return error.toString();
     }

@@ -34,12 +34,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behavior that every SDK must have, against real processes that demand TLS and a token. */
 @Timeout(180)
+@ExtendWith(NodeClassArchive.class)
 abstract class SdkScenarios {
     private static final String KEY = "account-7";
     private static final long LONG_MILLIS = 150_000;

@@ -18,6 +18,7 @@ import io.fenceq.client.FenceqException;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.transport.CertificateAuthority;
 import io.fenceq.transport.PemFiles;
@@ -40,9 +41,11 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes with TLS on every port, at the most verbose log level. */
+@ExtendWith(NodeClassArchive.class)
 class SecureClusterTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -144,6 +147,13 @@ class SecureClusterTest {
 
     @Test
     void auditsOperatorsAndRevealsNoPayloadHeaderOrToken() throws Exception {
+        List<String> storeAddresses =
+                ClusterFile.readFrom(directory).orElseThrow().findNodes(ClusterNode.STORE_ROLE).stream()
+                        .map(ClusterNode::address)
+                        .toList();
+        try (var exporter = new RaftStoreExporter(LocalSecurity.loadTransportSecurity(directory), storeAddresses)) {
+            exporter.exportShard(0, rows -> {});
+        }
         StringBuilder output = new StringBuilder();
         String content = "'payload':'hunter2','headers':{'hunter2':'hunter2'}}";
         for (HttpClient.Version version : HttpClient.Version.values()) {
@@ -194,6 +204,8 @@ class SecureClusterTest {
                 "store-0 CN=admin initializeCluster OK ")) {
             assertTrue(records.contains(expected), records + "\n" + output);
         }
+        assertTrue(
+                records.stream().anyMatch(record -> record.endsWith(" CN=admin exportData OK ")), records.toString());
         String secret = Files.readString(LocalSecurity.getAdminTokenFile(directory))
                 .strip()
                 .replaceFirst(".*\\.", "");

@@ -30,6 +30,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must open the data of every earlier one, and refuse the data of a later one. */
 @Timeout(300)
+@ExtendWith(NodeClassArchive.class)
 class UpgradeTest {
     private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
     private static final String NEW_FIXTURE_PROPERTY = "fenceq.newFixture";

@@ -2,6 +2,7 @@ package io.fenceq.transport;
 
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 
 /** Node addresses, written {@code host:port} or {@code [IPv6]:port}. */
 public final class Addresses {
@@ -16,11 +17,11 @@ public final class Addresses {
         return parsed;
     }
 
-    /** Blocks for the name lookup. Throws {@link IllegalArgumentException} if the host is unknown. */
-    public static boolean isLoopback(String listenAddress) {
+    /** Blocks for the name lookup. */
+    public static boolean isLoopback(String listenAddress) throws UnknownHostException {
         InetSocketAddress resolved = resolveAddress(parseAddress(listenAddress));
         if (resolved.isUnresolved()) {
-            throw new IllegalArgumentException("cannot listen on " + listenAddress + ": unknown host");
+            throw new UnknownHostException("cannot listen on " + listenAddress + ": unknown host");
         }
         return resolved.getAddress().isLoopbackAddress();
     }

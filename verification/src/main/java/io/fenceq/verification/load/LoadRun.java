@@ -145,7 +145,8 @@ public final class LoadRun implements AutoCloseable {
         long startNanos = System.nanoTime();
         while (!brokerMetrics.hasAnswered()) {
             if (System.nanoTime() - startNanos > REACHABILITY_TIMEOUT.toNanos()) {
-                throw new IOException("no broker answers at " + String.join(",", options.addresses()));
+                throw new IOException("no broker serves /metrics at " + String.join(",", options.addresses())
+                        + "; if the cluster is secure, give its authority and a token that can read all queues");
             }
             brokerMetrics.startScrape();
             Thread.sleep(DRAIN_POLL_MILLIS);

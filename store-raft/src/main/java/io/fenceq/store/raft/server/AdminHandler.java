@@ -67,7 +67,11 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                 replyWhenDone(
                         connection,
                         requestId,
-                        new ExportHandler(host, groups).openExport(body),
+                        new ExportHandler(host, groups).openExport(body).whenComplete((exportId, failure) -> {
+                            // A backup asks every replica, and only the leader exports.
+                            if (failure == null)
+                                startAuditRecord(connection, "exportData", null).log("Operator action");
+                        }),
                         (exportId, output) -> output.writeLong(exportId));
             case Messages.READ_EXPORT ->
                 replyWhenDone(

@@ -57,10 +57,6 @@ public final class QueuePartition extends Row {
         return descriptor.getName();
     }
 
-    public int getShardId() {
-        return shard.getId();
-    }
-
     public boolean isDeleted() {
         return getDescriptor().getStatus() == QueueDescriptor.Status.DELETED;
     }

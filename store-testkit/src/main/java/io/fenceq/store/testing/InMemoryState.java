@@ -47,15 +47,6 @@ public final class InMemoryState {
         return getShard(shard).lease;
     }
 
-    /** Returns every unexpired row of {@code shard} in key order, the unscanned keys included. */
-    public List<ReadResult.Row> getRows(int shard) {
-        Shard state = getShard(shard);
-        return state.rows.entrySet().stream()
-                .filter(row -> state.isVisible(row.getValue()))
-                .map(InMemoryState::copyRow)
-                .toList();
-    }
-
     private Shard getShard(int shard) {
         return shards.computeIfAbsent(shard, unused -> new Shard());
     }

@@ -28,7 +28,6 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
 
     private volatile @Nullable GroupState state;
     private volatile long appliedIndex;
-    private volatile Runnable appliedListener = () -> {};
 
     private GroupStateMachine(Path directory, StorageResources resources) {
         this.directory = new StateDirectory(directory);
@@ -40,11 +39,6 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         GroupStateMachine stateMachine = new GroupStateMachine(directory, resources);
         stateMachine.openState();
         return stateMachine;
-    }
-
-    /** Runs {@code listener} on the apply thread after each entry and each restore, when a waiting read may succeed. */
-    public void setAppliedListener(Runnable listener) {
-        appliedListener = listener;
     }
 
     /**
@@ -106,7 +100,6 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     public void finishEntry(long index) {
         getState().finishEntry(index);
         appliedIndex = index;
-        appliedListener.run();
     }
 
     @Override
@@ -148,7 +141,6 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         } finally {
             stateLock.writeLock().unlock();
         }
-        appliedListener.run();
     }
 
     /** Discards what is not flushed, which the log restores. The apply thread must have stopped. */

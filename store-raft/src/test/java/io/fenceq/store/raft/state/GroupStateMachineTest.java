@@ -40,18 +40,15 @@ final class GroupStateMachineTest {
     Path directory;
 
     @Test
-    void reportsUnappliedMinSequenceAndNotifiesListener() throws IOException {
+    void answersReadOnlyOnceMinSequenceIsApplied() throws IOException {
         try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
             ReadOperation read = new ReadOperation.Get(SHARD, 1, 2, List.of());
             replica.commitMutations(0, mutations -> {});
             assertNull(replica.getMachine().read(read));
 
-            CompletableFuture<ReadResult> result = new CompletableFuture<>();
-            replica.getMachine()
-                    .setAppliedListener(
-                            () -> result.complete(replica.getMachine().read(read)));
             replica.commitMutations(0, mutations -> {});
-            assertEquals(new ReadResult.Values(2, List.of()), result.getNow(null));
+            assertEquals(
+                    new ReadResult.Values(2, List.of()), replica.getMachine().read(read));
         }
     }
 

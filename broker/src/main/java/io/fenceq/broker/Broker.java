@@ -5,7 +5,6 @@ import com.google.common.net.HostAndPort;
 import io.fenceq.broker.auth.AuditLog;
 import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerOptions;
-import io.fenceq.core.Clock;
 import io.fenceq.core.GatewayThread;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.store.Member;
@@ -38,8 +37,6 @@ public final class Broker implements AutoCloseable {
     /** A broker that has not handed its shards over by then stops anyway, and others take them over. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final Clock CLOCK = new SystemClock();
-
     private final RandomGenerator random = new BufferedSecureRandom();
     private final RoleLoop<BrokerCore> coreLoop;
     private final List<RoleLoop<Gateway>> gatewayLoops;
@@ -66,7 +63,7 @@ public final class Broker implements AutoCloseable {
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
-        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createEventLoop("fenceq-core"), CLOCK, onFatalError);
+        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createPacedEventLoop("fenceq-core"), onFatalError);
         try {
             return new Broker(config, security, coreLoop, storeConnector, onFatalError);
         } catch (IOException | RuntimeException e) {
@@ -91,8 +88,8 @@ public final class Broker implements AutoCloseable {
                 this::getClusterId,
                 config.name(),
                 this::acceptPeer);
-        clientServer = new ClientServer(
-                config, security, coreLoop, eventLoop -> new RoleLoop<>(eventLoop, CLOCK, onFatalError));
+        clientServer =
+                new ClientServer(config, security, coreLoop, eventLoop -> new RoleLoop<>(eventLoop, onFatalError));
         gatewayLoops = clientServer.getGatewayLoops();
         self = new Member(
                 config.name(),
@@ -152,11 +149,16 @@ public final class Broker implements AutoCloseable {
         if (isClosing) return;
         Handshake handshake = new Handshake(Purpose.BROKER_PEER, 0, getClusterId(), self.name());
         var core = new BrokerCore(
-                self, BrokerOptions.getDefaults(), CLOCK, random, new CoreStore(connectedStore, coreLoop));
+                self,
+                BrokerOptions.getDefaults(),
+                coreLoop.getClock(),
+                random,
+                new CoreStore(connectedStore, coreLoop));
         coreLoop.setRole(core);
         List<GatewayThread> threads = gatewayLoops.stream()
                 .map(loop -> new GatewayThread(
                         loop,
+                        loop.getClock(),
                         (owner, listener) ->
                                 PeerLink.connectToOwner(loop, transportSecurity, handshake, owner, listener),
                         new BufferedSecureRandom()))

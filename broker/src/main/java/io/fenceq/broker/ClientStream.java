@@ -2,6 +2,7 @@ package io.fenceq.broker;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Iterables;
 import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fenceq.core.access.Principal;
@@ -99,9 +100,8 @@ final class ClientStream implements Http2Call.Listener {
 
     /** Answers the requests that have unknown fields, and returns {@code frame} without them. */
     private ClientFrame refuseUnknownFields(ClientFrame frame) {
-        if (frame.getRequestsList().stream().allMatch(request -> UnknownFields.findInRequest(request) == null)) {
+        if (Iterables.all(frame.getRequestsList(), request -> UnknownFields.findInRequest(request) == null))
             return frame;
-        }
         ClientFrame.Builder accepted = frame.toBuilder().clearRequests();
         ServerFrame.Builder refusals = ServerFrame.newBuilder();
         for (Request request : frame.getRequestsList()) {

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceq.core.Clock;
 import io.fenceq.core.Role;
+import io.fenceq.core.RoleExecutor;
 import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Runs one {@link Role} on an event loop. Every call into the role goes through {@link #runInRole}, which flushes it at
  * the end of the event loop iteration and treats an exception as fatal.
  */
-final class RoleLoop<R extends Role> implements Executor {
+final class RoleLoop<R extends Role> implements RoleExecutor {
     private final EventLoop eventLoop;
-    private final Clock clock;
+    private final EventClock clock = new EventClock();
     private final Consumer<Throwable> onFatalError;
     private final Runnable flushTask = this::flushRole;
     private final Runnable timerTask = this::handleTimer;
@@ -32,10 +32,13 @@ final class RoleLoop<R extends Role> implements Executor {
     private boolean isDraining;
     private boolean isStopped;
 
-    RoleLoop(EventLoop eventLoop, Clock clock, Consumer<Throwable> onFatalError) {
+    RoleLoop(EventLoop eventLoop, Consumer<Throwable> onFatalError) {
         this.eventLoop = eventLoop;
-        this.clock = clock;
         this.onFatalError = onFatalError;
+    }
+
+    Clock getClock() {
+        return clock;
     }
 
     EventLoop getEventLoop() {
@@ -73,6 +76,7 @@ final class RoleLoop<R extends Role> implements Executor {
     void runInRole(Runnable task) {
         if (isStopped) return;
         scheduleFlush();
+        clock.update();
         try {
             task.run();
         } catch (Throwable cause) {
@@ -104,6 +108,7 @@ final class RoleLoop<R extends Role> implements Executor {
     private void flushRole() {
         isFlushScheduled = false;
         if (role == null || isStopped) return;
+        clock.update();
         try {
             setTimer(role.flush());
             if (isDraining && role.isDrained()) drained.complete(true);
@@ -119,6 +124,7 @@ final class RoleLoop<R extends Role> implements Executor {
             timer.cancel(false);
         }
         timerDeadlineNanos = deadlineNanos;
+        clock.update();
         timer = eventLoop.schedule(timerTask, deadlineNanos - clock.getNanos(), NANOSECONDS);
     }
 

@@ -21,6 +21,11 @@ final class UnknownFields {
     static @Nullable Problem findInRequest(Request request) {
         Problem problem = findAtTopLevel(request);
         if (problem != null || request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) return problem;
+        // Reflection would cost as much as parsing these requests.
+        if (request.hasCompleteTask()) return findAtTopLevel(request.getCompleteTask());
+        if (request.hasEnqueueTask() && !request.getEnqueueTask().hasDeduplication()) {
+            return findAtTopLevel(request.getEnqueueTask());
+        }
         FieldDescriptor field = Request.getDescriptor()
                 .findFieldByNumber(request.getOperationCase().getNumber());
         return findInMessage((Message) request.getField(field));

@@ -205,8 +205,7 @@ class BrokerLifecycleTest {
     @Test
     void reportsExceptionFromCoreAndRunsNothingAfterIt() throws Exception {
         CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-        var coreLoop = new RoleLoop<BrokerCore>(
-                EventLoops.createEventLoop("fenceq-core"), new SystemClock(), fatalError::complete);
+        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createEventLoop("fenceq-core"), fatalError::complete);
         IllegalStateException violation = new IllegalStateException("violated invariant");
         AtomicBoolean hasContinued = new AtomicBoolean();
         coreLoop.execute(() -> {

@@ -17,7 +17,6 @@ import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -44,9 +43,10 @@ public final class BrokerCore implements Role {
     /**
      * Creates this broker's gateways, one for each of {@code threads}. Call it once.
      *
-     * @param executor runs tasks on this instance's thread, in order, and flushes it after them
+     * @param executor that of this instance
      */
-    public List<Gateway> createGateways(Executor executor, List<GatewayThread> threads, AuditListener auditListener) {
+    public List<Gateway> createGateways(
+            RoleExecutor executor, List<GatewayThread> threads, AuditListener auditListener) {
         long incarnation = membership.getIncarnation();
         List<Gateway> gateways = new ArrayList<>();
         for (GatewayThread thread : threads) {
@@ -54,7 +54,7 @@ public final class BrokerCore implements Role {
                     ? LocalLink.connect(thread.executor(), listener, executor, this::acceptPeer)
                     : thread.peers().connect(member, listener);
             var gateway = new Gateway(
-                    context.createForGateway(thread.random(), threads.size()),
+                    context.createForGateway(thread.clock(), thread.random(), threads.size()),
                     new Gateway.Identity(incarnation, gateways.size(), gateways),
                     thread.executor(),
                     membership.takeSnapshot(),

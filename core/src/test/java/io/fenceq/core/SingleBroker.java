@@ -211,7 +211,7 @@ final class SingleBroker implements Clock {
         handOffs = new ArrayDeque<>();
         gateway = core.createGateways(
                         handOffs::add,
-                        List.of(new GatewayThread(handOffs::add, peers, random)),
+                        List.of(new GatewayThread(handOffs::add, this, peers, random)),
                         (caller, request, response) -> auditListener.onOperatorAction(caller, request, response))
                 .get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);

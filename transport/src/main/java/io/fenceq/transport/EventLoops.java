@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 /** Creates the event loops that connections run on: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+    private static final long PACED_INTERVAL_NANOS = 200_000;
 
     private EventLoops() {}
 
@@ -30,12 +31,21 @@ public final class EventLoops {
         return createEventLoopGroup(threadName, 1).next();
     }
 
+    /** Returns an event loop that trades a short delay under load for larger batches; see {@link PacedEventLoop}. */
+    public static EventLoop createPacedEventLoop(String threadName) {
+        return createGroup(threadName, 1, PACED_INTERVAL_NANOS).next();
+    }
+
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+        return createGroup(threadName, threadCount, 0);
+    }
+
+    private static EventLoopGroup createGroup(String threadName, int threadCount, long intervalNanos) {
         IoHandlerFactory handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName), handlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new PacedEventLoop(this, executor, factory);
+                return new PacedEventLoop(this, executor, factory, intervalNanos);
             }
         };
     }

@@ -11,7 +11,8 @@ import java.util.concurrent.locks.LockSupport;
  * An event loop with a limit on its iterations per second, as a network card limits its interrupts.
  *
  * <p>An iteration costs a wake-up and a system call per socket, however little it carries. Without a limit, a moderately
- * loaded loop iterates for every two or three messages, and that overhead exceeds the work. A burst allowance lets a
+ * loaded loop iterates for every two or three messages, and that overhead exceeds the work. Pacing the core alone batches the work of the
+ * gateways and the store too. A burst allowance lets a
  * lightly loaded loop answer without delay. See journal/event-loop-pacing.md.
  */
 final class PacedEventLoop extends SingleThreadIoEventLoop {
@@ -21,12 +22,13 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
      */
     private static final long TASK_QUANTUM_MILLIS = 1;
 
-    private static final long INTERVAL_NANOS = 200_000;
     private static final int BURST_ITERATIONS = 16;
 
+    private final long intervalNanos;
     private long nextIterationNanos = System.nanoTime();
 
-    PacedEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory handlerFactory) {
+    /** An {@code intervalNanos} of 0 sets no limit. */
+    PacedEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory handlerFactory, long intervalNanos) {
         super(
                 group,
                 executor,
@@ -34,12 +36,13 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
+        this.intervalNanos = intervalNanos;
     }
 
     @Override
     protected int runIo() {
         long nowNanos = System.nanoTime();
-        long delayNanos = Math.max(nextIterationNanos + INTERVAL_NANOS - nowNanos, -BURST_ITERATIONS * INTERVAL_NANOS);
+        long delayNanos = Math.max(nextIterationNanos + intervalNanos - nowNanos, -BURST_ITERATIONS * intervalNanos);
         nextIterationNanos = nowNanos + delayNanos;
         // Netty takes the loop for awake meanwhile, so senders do not pay for waking it.
         if (delayNanos > 0) LockSupport.parkNanos(delayNanos);

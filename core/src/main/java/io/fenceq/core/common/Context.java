@@ -43,8 +43,9 @@ public final class Context {
     }
 
     /** Returns the context of one of {@code gatewayCount} gateways, which share the broker's limits equally. */
-    public Context createForGateway(RandomGenerator gatewayRandom, int gatewayCount) {
-        return new Context(nodeName, layout, options.divideGatewayLimits(gatewayCount), clock, gatewayRandom, metrics);
+    public Context createForGateway(Clock gatewayClock, RandomGenerator gatewayRandom, int gatewayCount) {
+        return new Context(
+                nodeName, layout, options.divideGatewayLimits(gatewayCount), gatewayClock, gatewayRandom, metrics);
     }
 
     /** Returns the time since this broker started. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.PeerConnector;
 import io.fenceq.core.Role;
+import io.fenceq.core.RoleExecutor;
 import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
@@ -24,7 +25,6 @@ import io.fenceq.protocol.v1.ServerFrame;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
@@ -53,7 +53,7 @@ public final class Gateway implements Role {
     private final Set<ClientStream> streams = new LinkedHashSet<>();
     private final Timers.Timer streamTimer;
     private final Identity identity;
-    private final Executor executor;
+    private final RoleExecutor executor;
     private final AuditListener auditListener;
     private int nextCallId;
     private int goAwaysPerCheck;
@@ -62,7 +62,7 @@ public final class Gateway implements Role {
     public Gateway(
             Context context,
             Identity identity,
-            Executor executor,
+            RoleExecutor executor,
             ClusterSnapshot snapshot,
             PeerConnector peers,
             AuditListener auditListener) {

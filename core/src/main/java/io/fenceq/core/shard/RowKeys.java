@@ -86,7 +86,7 @@ public final class RowKeys {
     /** Returns what a repeated enqueue must match. {@code orderingKey} is empty if the task has none. */
     long digestContent(String orderingKey, ByteString payload) {
         sha256.update(number.putLong(0, payload.size()).array());
-        sha256.update(payload.toByteArray());
+        sha256.update(payload.asReadOnlyByteBuffer());
         return ByteBuffer.wrap(sha256.digest(orderingKey.getBytes(StandardCharsets.UTF_8)))
                 .getLong();
     }

@@ -76,6 +76,7 @@ public final class SimulatedBroker {
                         listener);
         List<GatewayThread> threads = Stream.generate(() -> new GatewayThread(
                         new ThreadHandOff(scheduler, brokerNode),
+                        clock,
                         peers,
                         scheduler.getRandom().split()))
                 .limit(scheduler.getRandom().nextInt(1, MAX_GATEWAY_COUNT + 1))

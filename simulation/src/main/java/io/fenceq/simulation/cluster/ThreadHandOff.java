@@ -1,13 +1,13 @@
 package io.fenceq.simulation.cluster;
 
+import io.fenceq.core.RoleExecutor;
 import io.fenceq.simulation.runtime.Node;
 import io.fenceq.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /** The task queue of one thread of a process. It runs its tasks in order, after a random delay. */
-final class ThreadHandOff implements Executor {
+final class ThreadHandOff implements RoleExecutor {
     private static final long MAX_DELAY_NANOS = 300_000;
 
     private final Scheduler scheduler;

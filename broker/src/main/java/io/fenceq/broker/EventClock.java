@@ -1,0 +1,34 @@
+package io.fenceq.broker;
+
+import io.fenceq.core.Clock;
+
+/**
+ * The time at which one thread began its current event. An event carries many requests, each of which would otherwise
+ * read the system's clocks about ten times. The time is never before the arrival of the event's input.
+ */
+final class EventClock implements Clock {
+    /** Shared, so that the times of different threads can be compared. */
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
+    private long nanos;
+    private long wallMillis;
+
+    EventClock() {
+        update();
+    }
+
+    void update() {
+        nanos = System.nanoTime() - ORIGIN_NANOS;
+        wallMillis = System.currentTimeMillis();
+    }
+
+    @Override
+    public long getNanos() {
+        return nanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return wallMillis;
+    }
+}

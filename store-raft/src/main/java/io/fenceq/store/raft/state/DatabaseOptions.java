@@ -34,7 +34,10 @@ final class DatabaseOptions implements AutoCloseable {
                 .setWriteBufferManager(resources.getMemtableBudget())
                 // One thread writes, and the serial path inserts sorted keys fastest.
                 .setAllowConcurrentMemtableWrite(false)
-                .setMaxBackgroundJobs(4)
+                .setMaxBackgroundJobs(6)
+                // One thread cannot merge level 0 as fast as a backlog grows, and the base level then grows without
+                // limit.
+                .setMaxSubcompactions(3)
                 // Spreads the write-back of table files, which would otherwise delay the fsync of the Raft log.
                 .setBytesPerSync(1 << 20)
                 // Readers run on event loops, which must not delete files.
@@ -50,23 +53,23 @@ final class DatabaseOptions implements AutoCloseable {
     }
 
     ColumnFamilyOptions createRowOptions(RowFamily family) {
-        // A whole filter answers in half the time of a partitioned one, but must stay in the cache. So it is
-        // omitted
-        // in the last level, which has most rows. Retained rows need it there: their lookups miss, and they outgrow the
-        // StoredKeyFilter.
-        boolean isRetained = family == RowFamily.RETAINED;
+        // A drain reads one unscanned row per task, and whole filters halve that cost. They stay outside the cache,
+        // because
+        // one that exceeds a cache shard is read again by every Get. They are small without those of the last level.
+        boolean hasWholeFilters = family == RowFamily.UNSCANNED;
         BlockBasedTableConfig table = new BlockBasedTableConfig()
                 .setBlockCache(resources.getCache())
                 .setFilterPolicy(register(new BloomFilter(FILTER_BITS_PER_KEY)))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(isRetained)
-                .setCacheIndexAndFilterBlocks(true)
+                .setPartitionFilters(!hasWholeFilters)
+                .setCacheIndexAndFilterBlocks(!hasWholeFilters)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
         return createCommonOptions()
                 .setTableFormatConfig(table)
-                .setOptimizeFiltersForHits(!isRetained)
+                // Only the lookups of retained rows mostly miss.
+                .setOptimizeFiltersForHits(family != RowFamily.RETAINED)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 // Compaction rewrites all of the base level, so it waits for about as much new data as that level

@@ -34,6 +34,7 @@ final class GroupState implements AutoCloseable {
     /** Makes the deletes of a nearly idle group reach the disk, which frees their rows. */
     private static final Duration MAX_FLUSH_INTERVAL = Duration.ofSeconds(30);
 
+    private static final Duration SIZE_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final ShardHead INITIAL_HEAD = new ShardHead(LeaseRecord.INITIAL, 0);
 
     private final RowDatabase database;
@@ -53,6 +54,7 @@ final class GroupState implements AutoCloseable {
     private final ReadBarrier reads = new ReadBarrier();
 
     private volatile long appliedIndex;
+    private volatile long tableFileBytes;
 
     // Only the apply thread uses these fields.
     private final LeaseRecord[] leases = new LeaseRecord[WriteCodec.MAX_SHARD_COUNT];
@@ -88,6 +90,10 @@ final class GroupState implements AutoCloseable {
         exports = new SnapshotExports(database, tasks);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
+        tasks.startLoop("size", Duration.ZERO, () -> {
+            tableFileBytes = database.measureTableFileBytes();
+            return SIZE_CHECK_INTERVAL;
+        });
         for (RowFamily family : RowFamily.values()) {
             StoredKeyFilter filter = database.getKeyFilter(family);
             tasks.startLoop("key-filter", Duration.ZERO, () -> filter.rebuildIfUseful(tasks, writerThread, reads));
@@ -96,6 +102,10 @@ final class GroupState implements AutoCloseable {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    long getTableFileBytes() {
+        return tableFileBytes;
     }
 
     long getConsistentIndex() {

@@ -67,9 +67,10 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         }
     }
 
-    /** Returns the size of the rows on disk, or 0 during a restore. Any thread may call it. */
+    /** Returns a recent size of the rows on disk, or 0 during a restore. Any thread may call it, and never waits. */
     public long getTableFileBytes() {
-        return getStatistics().getOrDefault(RowDatabase.TABLE_FILE_BYTES, 0L);
+        GroupState open = state;
+        return open == null ? 0 : open.getTableFileBytes();
     }
 
     /** Any thread may call it. Throws {@link IllegalStateException} during a restore. */

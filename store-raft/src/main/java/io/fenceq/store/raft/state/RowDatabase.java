@@ -26,11 +26,11 @@ import org.rocksdb.WriteOptions;
 
 /** The RocksDB instance of a group: one column family per {@link RowFamily}, and the default one for {@link Metadata}. */
 final class RowDatabase implements AutoCloseable {
-    static final String TABLE_FILE_BYTES = "table_file_bytes";
+    private static final String TABLE_FILE_BYTES_PROPERTY = "rocksdb.live-sst-files-size";
 
     private static final Map<String, String> PROPERTIES_BY_STATISTIC = Map.of(
-            TABLE_FILE_BYTES,
-            "rocksdb.live-sst-files-size",
+            "table_file_bytes",
+            TABLE_FILE_BYTES_PROPERTY,
             "memtable_bytes",
             "rocksdb.cur-size-all-mem-tables",
             "pending_compaction_bytes",
@@ -125,6 +125,10 @@ final class RowDatabase implements AutoCloseable {
     void releaseSnapshot(Snapshot snapshot) {
         snapshots.remove(snapshot);
         rocksDb.releaseSnapshot(snapshot);
+    }
+
+    long measureTableFileBytes() throws RocksDBException {
+        return rocksDb.getAggregatedLongProperty(TABLE_FILE_BYTES_PROPERTY);
     }
 
     Map<String, Long> getStatistics() {

@@ -12,9 +12,10 @@ import org.rocksdb.WriteBufferManager;
 /**
  * The memory that the state machines of one process share. Close it after them.
  *
- * <p>Of the budget, 1/4 is RocksDB's memtables, and 3/16 its cache of data blocks, indexes and filters. They have separate
+ * <p>Of the budget, 3/16 is RocksDB's memtables, and 1/8 its cache of data blocks, indexes and filters. They have separate
  * limits, because the allocator does not reuse for one what the other frees. Mutation buffers take up to 3/8, on the heap,
- * and key filters up to 5/32, as direct memory.
+ * and key filters up to 5/32, as direct memory. The rest is left for compactions, the rebuilding of a key filter, and memory
+ * that the allocator retains.
  */
 public final class StorageResources implements AutoCloseable {
     public static final long DEFAULT_MEMORY_BUDGET_BYTES = 2L << 30;
@@ -55,12 +56,13 @@ public final class StorageResources implements AutoCloseable {
         // A buffer with its index is 3/2 of its capacity.
         maxBufferCount = (int) Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes());
         cache = new LRUCache(
-                memoryBudgetBytes / 16 * 3,
+                memoryBudgetBytes / 8,
                 /* numShardBits= */ -1,
                 /* strictCapacityLimit= */ false,
                 /* highPriPoolRatio= */ 0.9);
-        memtableCharges = new LRUCache(memoryBudgetBytes / 4);
-        memtableBudget = new WriteBufferManager(memoryBudgetBytes / 4, memtableCharges);
+        long memtableBytes = memoryBudgetBytes / 16 * 3;
+        memtableCharges = new LRUCache(memtableBytes);
+        memtableBudget = new WriteBufferManager(memtableBytes, memtableCharges);
     }
 
     /** Returns the capacity for encoded mutations of each {@link MutationBuffer}. */

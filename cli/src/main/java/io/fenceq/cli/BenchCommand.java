@@ -2,6 +2,7 @@ package io.fenceq.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import io.fenceq.verification.load.LoadRun;
 import io.fenceq.verification.load.RateSearch;
 import io.fenceq.verification.load.RunOptions;
@@ -9,6 +10,7 @@ import io.fenceq.verification.report.DiskProbe;
 import io.fenceq.verification.report.Latency;
 import io.fenceq.verification.report.Percentiles;
 import io.fenceq.verification.report.ReportFile;
+import io.fenceq.verification.report.ReportTable;
 import io.fenceq.verification.report.RunResult;
 import io.fenceq.verification.workload.Workload;
 import io.fenceq.verification.workload.WorkloadReader;
@@ -20,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,6 +64,12 @@ final class BenchCommand implements Callable<Integer> {
     boolean isSearch;
 
     @Option(
+            names = "--case",
+            paramLabel = "FIELD=VALUE,...",
+            description = "Run the workload once per case, with its fields, and print a table. Repeatable.")
+    List<String> cases = new ArrayList<>();
+
+    @Option(
             names = "--server-pids",
             split = ",",
             paramLabel = "PID",
@@ -95,11 +104,12 @@ final class BenchCommand implements Callable<Integer> {
                 generatorCount,
                 generatorIndex);
         checkArgument(!isSearch || generatorCount == 1, "--search cannot be combined with --generator-count");
+        if (!cases.isEmpty()) return runCases(workloadFile);
         Workload workload = workloadOptions
                 .applyRate(WorkloadReader.readFile(workloadFile, workloadOptions.getOverrides()))
                 .divideAmong(generatorCount);
         report.checkWritable();
-        RunOptions options = createRunOptions();
+        RunOptions options = createRunOptions(report::printLine);
         Percentiles fdatasyncMillis = DiskProbe.measureSyncLatency(
                 Objects.requireNonNullElse(connection.dataDirectory, Path.of(System.getProperty("java.io.tmpdir"))));
         if (isSearch) {
@@ -109,7 +119,7 @@ final class BenchCommand implements Callable<Integer> {
         return report.publishResult(result, result.getFailures(), Map.of());
     }
 
-    private RunOptions createRunOptions() throws IOException {
+    private RunOptions createRunOptions(Consumer<String> progress) throws IOException {
         // The default address or FENCEQ_ADDRESS may name a production cluster, so the target of a load is explicit.
         checkArgument(
                 connection.addresses != null || connection.dataDirectory != null,
@@ -126,7 +136,7 @@ final class BenchCommand implements Callable<Integer> {
                 generatorIndex,
                 startEpochSeconds * 1000,
                 serverPids.isEmpty() ? pids : serverPids,
-                report::printLine);
+                progress);
     }
 
     private static RunResult runWorkload(Workload workload, RunOptions options)
@@ -134,6 +144,27 @@ final class BenchCommand implements Callable<Integer> {
         try (LoadRun run = LoadRun.start(workload, options)) {
             return run.finishRun();
         }
+    }
+
+    /** Stops at the first case that fails, because its backlog would disturb the next. */
+    private int runCases(Path file) throws IOException, InterruptedException {
+        checkArgument(
+                !isSearch && generatorCount == 1 && report.file == null,
+                "--case cannot be combined with --search, --generator-count or --report");
+        List<Workload> workloads = new ArrayList<>();
+        for (String fields : cases) {
+            Map<String, String> overrides = workloadOptions.getOverrides();
+            overrides.putAll(Splitter.on(',').withKeyValueSeparator('=').split(fields));
+            workloads.add(workloadOptions.applyRate(WorkloadReader.readFile(file, overrides)));
+        }
+        RunOptions options = createRunOptions(line -> {});
+        report.printLine(ReportTable.HEADER);
+        for (Workload workload : workloads) {
+            RunResult result = runWorkload(workload, options);
+            report.printLine(ReportTable.formatRow(result));
+            if (!result.getFailures().isEmpty()) return report.publishResult(result, result.getFailures(), Map.of());
+        }
+        return 0;
     }
 
     /** Reports the run at the highest rate that passed, or else the run that ended the search. */

@@ -1,6 +1,7 @@
 package io.fenceq.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +12,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -91,6 +93,21 @@ class CheckedCommandsTest {
     }
 
     @Test
+    void benchRunsCasesThroughUnaryGrpcAndHttp() throws Exception {
+        try (var cluster = LocalCluster.start(new ClusterOptions(directory, 2, 1, 0, 0, 1_000))) {
+            // The slow handlers outlast half of a lease, and so extend it.
+            String output = runCommand(
+                    0,
+                    "bench --data-dir DIR --workload ../workloads/peer.json --rate 100 --warmup-seconds 0 --seconds 1"
+                            + " --set keys.hotCount=100 --set queues.leaseMillis=1000 --set workers.slowFraction=0.1"
+                            + " --case api=grpc --case api=http,payloadBytes=4096");
+            assertLinesMatch(
+                    List.of("NAME +API .*", "peer +grpc +256 +100 .*", "peer +http +4096 +100 .*"),
+                    output.lines().toList());
+        }
+    }
+
+    @Test
     void benchRefusesBadInputBeforeItConnects() throws IOException {
         Files.writeString(directory.resolve("bad.json"), "{\"queues\": {\"size\": 5}}");
         assertTrue(runCommand(1, "bench --workload DIR/bad.json").contains("unknown field queues.size"));
@@ -98,6 +115,7 @@ class CheckedCommandsTest {
         assertTrue(runCommand(1, "bench" + SMALL_REFERENCE).contains("requires --address or --data-dir"));
         assertTrue(runCommand(1, "bench" + SMALL_REFERENCE + " --report DIR/no/r.json")
                 .contains("cannot write"));
+        assertTrue(runCommand(1, "bench" + SMALL_REFERENCE + " --case api=smtp").contains("api is invalid"));
         assertTrue(runCommand(1, "bench merge DIR/bad.json").contains("reads only version 1"));
     }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload against a cluster: set-up, open-loop load with a checked history, and a drain. */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled actions end with their executor.
@@ -71,6 +72,7 @@ public final class LoadRun implements AutoCloseable {
     private final List<FenceqClient> clients;
     private final BrokerMetrics brokerMetrics;
     private final QueueAdmin queues;
+    private final @Nullable UnaryClients unaryClients;
     private final ProducerPool producers;
     private final Operator operator;
     private final Workers workers;
@@ -97,15 +99,20 @@ public final class LoadRun implements AutoCloseable {
         serverCpu = new CpuMeter(options.serverPids());
         brokerMetrics = new BrokerMetrics(options.addresses(), options.security());
         queues = new QueueAdmin(context, clients.subList(0, Math.min(clients.size(), MAX_ADMIN_CLIENTS)), CALL_TIMEOUT);
+        unaryClients =
+                workload.api() == Workload.Api.SDK ? null : new UnaryClients(workload.api(), options.addresses());
         producers = new ProducerPool(
                 context,
                 new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
                 this::createClientOptions,
-                workload.usesSqs() ? new SqsProducers(context, options.addresses()) : null);
+                workload.usesSqs() ? new SqsProducers(context, options.addresses()) : null,
+                unaryClients);
         operator = new Operator(context, clients.get(0));
         workers = workload.usesSqs()
                 ? new SqsConsumers(context, options.addresses())
-                : new WorkerPool(context, clients, operator);
+                : unaryClients != null
+                        ? new UnaryWorkers(context, unaryClients)
+                        : new WorkerPool(context, clients, operator);
     }
 
     /** Keeps each event loop mostly idle, because time spent in its queue counts as dispatch latency. */
@@ -128,8 +135,9 @@ public final class LoadRun implements AutoCloseable {
     /** Creates the queues, connects the workers and starts the load. */
     public static LoadRun start(Workload workload, RunOptions options) throws IOException, InterruptedException {
         checkArgument(
-                !workload.usesSqs() || options.security().equals(ClientSecurity.NONE),
-                "a workload with usesSqs runs only without TLS and tokens");
+                (!workload.usesSqs() && workload.api() == Workload.Api.SDK)
+                        || options.security().equals(ClientSecurity.NONE),
+                "a workload with usesSqs or an api other than sdk runs only without TLS and tokens");
         var run = new LoadRun(workload, options);
         try {
             run.prepareLoad();
@@ -291,6 +299,7 @@ public final class LoadRun implements AutoCloseable {
         operator.close();
         clients.forEach(FenceqClient::close);
         resources.close();
+        if (unaryClients != null) unaryClients.close();
         timer.stop();
     }
 }

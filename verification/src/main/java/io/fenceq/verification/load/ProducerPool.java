@@ -8,6 +8,7 @@ import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
 import io.fenceq.client.OrderingKeySuspendedException;
 import io.fenceq.client.TaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.history.TaskHistory;
@@ -15,6 +16,7 @@ import io.fenceq.verification.report.Counter;
 import io.fenceq.verification.workload.ArrivalSchedule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +41,9 @@ final class ProducerPool implements AutoCloseable {
     /** Sends the tasks instead of the clients, if the workload uses the SQS API. */
     private final @Nullable SqsProducers sqsProducers;
 
+    /** Send the tasks instead of the clients. Empty unless the workload uses unary gRPC or HTTP. */
+    private final List<UnaryProducer> unaryProducers;
+
     private final List<Thread> threads = new ArrayList<>();
     private final LongAdder startedRepeatCount = new LongAdder();
     private final LongAdder endedRepeatCount = new LongAdder();
@@ -52,7 +57,8 @@ final class ProducerPool implements AutoCloseable {
             RunContext context,
             ArrivalSchedule schedule,
             IntFunction<ClientOptions> optionsByClientIndex,
-            @Nullable SqsProducers sqsProducers) {
+            @Nullable SqsProducers sqsProducers,
+            @Nullable UnaryClients unaryClients) {
         this.sqsProducers = sqsProducers;
         this.context = context;
         this.schedule = schedule;
@@ -60,6 +66,11 @@ final class ProducerPool implements AutoCloseable {
         clients = IntStream.range(0, producerCount)
                 .mapToObj(index -> FenceqClient.connect(optionsByClientIndex.apply(index)))
                 .toList();
+        unaryProducers = unaryClients == null
+                ? List.of()
+                : IntStream.range(0, producerCount)
+                        .mapToObj(index -> new UnaryProducer(context.codec(), unaryClients.createClient()))
+                        .toList();
         repeatClient = FenceqClient.connect(optionsByClientIndex.apply(producerCount));
         isQueueUsed = new boolean[context.workload().queues().count()];
     }
@@ -116,7 +127,6 @@ final class ProducerPool implements AutoCloseable {
                 continue;
             }
             TaskDescription task = cursor.createTask();
-            TaskRequest request = context.codec().createRequest(task);
             long nowNanos;
             while ((nowNanos = System.nanoTime()) < Math.min(task.scheduledNanos(), endNanos)) {
                 LockSupport.parkNanos(Math.min(task.scheduledNanos(), endNanos) - nowNanos);
@@ -124,11 +134,11 @@ final class ProducerPool implements AutoCloseable {
             if (task.scheduledNanos() >= endNanos) {
                 return;
             }
-            enqueueTask(producerIndex, task, request, nowNanos);
+            enqueueTask(producerIndex, task, nowNanos);
         }
     }
 
-    private void enqueueTask(int producerIndex, TaskDescription task, TaskRequest request, long nowNanos) {
+    private void enqueueTask(int producerIndex, TaskDescription task, long nowNanos) {
         if (!isQueueUsed[task.queueIndex()]) {
             isQueueUsed[task.queueIndex()] = true;
         }
@@ -142,21 +152,24 @@ final class ProducerPool implements AutoCloseable {
             return;
         }
         FenceqClient client = clients.get(producerIndex);
-        client.enqueueTaskAsync(context.codec().getQueueName(task.queueIndex()), request)
-                .whenComplete((response, error) -> {
-                    if (error != null) {
-                        recordFailure(client, history, RunContext.unwrapError(error));
-                        return;
-                    }
-                    context.checker().recordEnqueueAccepted(history, nowNanos, response);
-                    double duplicateFraction = context.workload().duplicateFraction();
-                    if (duplicateFraction > 0 && ThreadLocalRandom.current().nextDouble() < duplicateFraction) {
-                        startedRepeatCount.increment();
-                        long delayNanos = ThreadLocalRandom.current().nextLong(MAX_REPEAT_DELAY_NANOS);
-                        context.scheduleAction(delayNanos, () -> repeatEnqueue(history));
-                    }
-                    context.statistics().recordAcknowledgment(task, System.nanoTime());
-                });
+        TaskCodec codec = context.codec();
+        CompletableFuture<EnqueueTaskResponse> result = unaryProducers.isEmpty()
+                ? client.enqueueTaskAsync(codec.getQueueName(task.queueIndex()), codec.createRequest(task))
+                : unaryProducers.get(producerIndex).enqueueTask(task);
+        result.whenComplete((response, error) -> {
+            if (error != null) {
+                recordFailure(client, history, RunContext.unwrapError(error));
+                return;
+            }
+            context.checker().recordEnqueueAccepted(history, nowNanos, response);
+            double duplicateFraction = context.workload().duplicateFraction();
+            if (duplicateFraction > 0 && ThreadLocalRandom.current().nextDouble() < duplicateFraction) {
+                startedRepeatCount.increment();
+                long delayNanos = ThreadLocalRandom.current().nextLong(MAX_REPEAT_DELAY_NANOS);
+                context.scheduleAction(delayNanos, () -> repeatEnqueue(history));
+            }
+            context.statistics().recordAcknowledgment(task, System.nanoTime());
+        });
     }
 
     private void recordFailure(FenceqClient client, TaskHistory history, Throwable error) {
@@ -237,6 +250,7 @@ final class ProducerPool implements AutoCloseable {
         endLoadAt(Long.MIN_VALUE);
         clients.forEach(FenceqClient::close);
         repeatClient.close();
+        unaryProducers.forEach(UnaryProducer::close);
         if (sqsProducers != null) {
             sqsProducers.close();
         }

@@ -34,9 +34,11 @@ final class ReceiptRecorder {
     /** Returns true if {@code response} is the final answer to the attempt's outcome. */
     boolean recordResponse(AttemptHistory attempt, Request request, Response response, long sentNanos) {
         switch (response.getResultCase()) {
-            case COMPLETE_TASK ->
+            case COMPLETE_TASK -> {
+                statistics.recordCompletion(sentNanos);
                 checker.recordCompletionAccepted(
                         attempt, sentNanos, response.getCompleteTask().getDuplicate());
+            }
             case FAIL_TASK, RELEASE_TASK -> checker.recordReturnAccepted(attempt, sentNanos);
             case EXTEND_LEASE -> {
                 checker.recordExtensionAccepted(

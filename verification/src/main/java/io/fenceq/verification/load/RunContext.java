@@ -13,11 +13,28 @@ import io.fenceq.verification.report.Counter;
 import io.fenceq.verification.workload.Workload;
 import io.netty.util.Timer;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the producers and workers of one run share. */
 record RunContext(Workload workload, TaskCodec codec, HistoryChecker checker, RunStatistics statistics, Timer timer) {
+    private static final long MAX_SLOW_HANDLER_NANOS = 2_000_000_000L;
+
+    long drawHandlerNanos() {
+        Workload.Workers settings = workload.workers();
+        var random = ThreadLocalRandom.current();
+        if (settings.slowFraction() > 0 && random.nextDouble() < settings.slowFraction()) {
+            return random.nextLong(MAX_SLOW_HANDLER_NANOS);
+        }
+        double sigma = settings.handlerSigma();
+        return settings.handlerMeanMillis() == 0
+                ? 0
+                : (long) (settings.handlerMeanMillis()
+                        * 1e6
+                        * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2));
+    }
+
     /** Runs {@code action}, which must not block, on the timer's thread. */
     void scheduleAction(long delayNanos, Runnable action) {
         timer.newTimeout(timeout -> action.run(), delayNanos, TimeUnit.NANOSECONDS);

@@ -76,18 +76,22 @@ final class RunStatistics implements DispatchListener {
 
     void recordSend(TaskDescription task, long nowNanos) {
         incrementCounter(Counter.SENT);
-        recordLatency(Latency.SEND_LAG, task, nowNanos - task.scheduledNanos());
+        recordLatency(Latency.SEND_LAG, task.scheduledNanos(), nowNanos - task.scheduledNanos());
     }
 
     void recordAcknowledgment(TaskDescription task, long nowNanos) {
         incrementCounter(Counter.ACKNOWLEDGED);
-        recordLatency(Latency.ENQUEUE, task, nowNanos - task.scheduledNanos());
+        recordLatency(Latency.ENQUEUE, task.scheduledNanos(), nowNanos - task.scheduledNanos());
+    }
+
+    void recordCompletion(long sentNanos) {
+        recordLatency(Latency.COMPLETION, sentNanos, System.nanoTime() - sentNanos);
     }
 
     @Override
     public void onFirstHandOut(
             TaskDescription task, long runnableNanos, long receivedNanos, boolean hasWaitedForPredecessor) {
-        recordLatency(Latency.DISPATCH, task, receivedNanos - runnableNanos);
+        recordLatency(Latency.DISPATCH, task.scheduledNanos(), receivedNanos - runnableNanos);
         if (hasWaitedForPredecessor && isMeasured(task.scheduledNanos())) {
             incrementCounter(Counter.MEASURED_WAITED);
         }
@@ -108,15 +112,17 @@ final class RunStatistics implements DispatchListener {
         }
     }
 
-    private void recordLatency(Latency latency, TaskDescription task, long nanos) {
+    /** {@code originNanos} decides whether the value belongs to the measured window. */
+    private void recordLatency(Latency latency, long originNanos, long nanos) {
         LatencySeries target = getSeries(latency);
-        Recorder recorder = isMeasured(task.scheduledNanos()) ? target.measuredRecorder : target.unmeasuredRecorder;
+        Recorder recorder = isMeasured(originNanos) ? target.measuredRecorder : target.unmeasuredRecorder;
         recorder.recordValue(Latency.toMicros(nanos));
     }
 
     /** Returns what happened since the previous call. */
     synchronized TimelineSecond collectSecond(int second, List<String> events) {
         Percentiles dispatch = getSeries(Latency.DISPATCH).collectInterval();
+        var unused = getSeries(Latency.COMPLETION).collectInterval();
         return new TimelineSecond(
                 second,
                 collectIncrease(Counter.SENT),
@@ -144,7 +150,7 @@ final class RunStatistics implements DispatchListener {
             Histogram histogram = values.measuredTotal.copy();
             long cancelledCount = latency == Latency.DISPATCH ? getCount(Counter.MEASURED_CANCELLED) : 0;
             long missingCount = sentCount - cancelledCount - histogram.getTotalCount();
-            if (missingCount > 0) {
+            if (missingCount > 0 && latency != Latency.COMPLETION) {
                 histogram.recordValueWithCount(Latency.INFINITE_MICROS, missingCount);
             }
             histograms.put(latency, histogram);

@@ -113,6 +113,7 @@ final class SqsConsumer {
         JsonNode output = connection.callAction(action, input);
         for (JsonNode result : output.path("Successful")) {
             AttemptHistory attempt = batch.get(result.required("Id").asInt()).attempt;
+            if (isDeletion) context.statistics().recordCompletion(connection.getTrySentNanos());
             // SQS does not say whether a deletion is a repeat, and its handles stay valid across a takeover.
             if (isDeletion) receipts.recordCompletionAccepted(attempt, connection.getTrySentNanos(), true);
             else receipts.recordReturnAccepted(attempt, connection.getTrySentNanos());

@@ -3,6 +3,7 @@ package io.fenceq.verification.load;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fenceq.client.TaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
@@ -62,7 +63,12 @@ final class TaskCodec {
         return queuePrefix + "group." + queueIndex / workload.queues().countPerGroup();
     }
 
-    String getPoolPrefix(int poolIndex) {
+    /** Returns the selector of the pool of the worker at {@code workerIndex}. */
+    String getSubscription(int workerIndex) {
+        return getPoolPrefix(workerIndex % workload.workers().poolCount()) + "*";
+    }
+
+    private String getPoolPrefix(int poolIndex) {
         return queuePrefix + "p" + poolIndex + ".";
     }
 
@@ -86,6 +92,19 @@ final class TaskCodec {
         return task.keyIndex() == TaskDescription.NO_KEY
                 ? request
                 : request.withOrderingKey(getOrderingKey(task.keyIndex()));
+    }
+
+    /** Returns the task of {@link #createRequest} for a call without the SDK. */
+    Request createEnqueueRequest(TaskDescription task) {
+        var request = EnqueueTaskRequest.newBuilder()
+                .setQueue(getQueueName(task.queueIndex()))
+                .setTaskKey(getTaskKey(task.index()))
+                .setPayload(createPayload(task.index()))
+                .setDelayMillis(task.delayMillis());
+        if (task.keyIndex() != TaskDescription.NO_KEY) {
+            request.setOrderingKey(getOrderingKey(task.keyIndex()));
+        }
+        return Request.newBuilder().setEnqueueTask(request).build();
     }
 
     Request.Builder createStatusRequest(TaskDescription task) {

@@ -20,7 +20,6 @@ final class WorkerPool implements Workers {
     private static final int MAX_CONNECTING_WORKERS = 250;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
     private static final long MAX_RETRY_DELAY_MILLIS = 300;
-    private static final double MAX_SLOW_HANDLER_MILLIS = 2000;
     private static final CompletionStage<?> COMPLETED = CompletableFuture.completedFuture(null);
 
     private final RunContext context;
@@ -52,7 +51,7 @@ final class WorkerPool implements Workers {
                     context,
                     clients.get(index % clients.size()),
                     operator,
-                    getSubscription(index),
+                    context.codec().getSubscription(index),
                     startedWorkerCount++);
             unreliableWorkers.add(worker);
             worker.pollTasks();
@@ -83,10 +82,6 @@ final class WorkerPool implements Workers {
         unreliableWorkers.forEach(UnreliableWorker::stopPolling);
     }
 
-    private String getSubscription(int index) {
-        return context.codec().getPoolPrefix(index % settings.poolCount()) + "*";
-    }
-
     private Worker startWorker(int index) {
         int workerIndex = startedWorkerCount++;
         WorkerOptions options = WorkerOptions.getDefaults()
@@ -98,7 +93,7 @@ final class WorkerPool implements Workers {
         int poolSize = (settings.count() + settings.poolCount() - 1) / settings.poolCount();
         int position = index % settings.poolCount() * poolSize + index / settings.poolCount();
         FenceqClient client = clients.get(position % clients.size());
-        return client.startAsyncWorker(List.of(getSubscription(index)), options, this::handleTask);
+        return client.startAsyncWorker(List.of(context.codec().getSubscription(index)), options, this::handleTask);
     }
 
     private CompletionStage<?> handleTask(Task task) {
@@ -106,24 +101,13 @@ final class WorkerPool implements Workers {
             Duration retryDelay = Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY_MILLIS));
             throw TaskFailedException.retryAfter("an injected failure", retryDelay);
         }
-        double millis = drawHandlerMillis();
-        if (millis == 0) {
+        long handlerNanos = context.drawHandlerNanos();
+        if (handlerNanos == 0) {
             return COMPLETED;
         }
         var result = new CompletableFuture<Boolean>();
-        context.scheduleAction((long) (millis * 1e6), () -> result.complete(true));
+        context.scheduleAction(handlerNanos, () -> result.complete(true));
         return result;
-    }
-
-    private double drawHandlerMillis() {
-        var random = ThreadLocalRandom.current();
-        if (settings.slowFraction() > 0 && random.nextDouble() < settings.slowFraction()) {
-            return random.nextDouble(MAX_SLOW_HANDLER_MILLIS);
-        }
-        double sigma = settings.handlerSigma();
-        return settings.handlerMeanMillis() == 0
-                ? 0
-                : settings.handlerMeanMillis() * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
     }
 
     @Override

@@ -9,6 +9,8 @@ public enum Latency {
     DISPATCH("dispatchLatencyMillis"),
     /** From the scheduled time until the acknowledgment. */
     ENQUEUE("enqueueLatencyMillis"),
+    /** From the sending of a completion's successful try until its response. */
+    COMPLETION("completionLatencyMillis"),
     /** From the scheduled time until the generator called the SDK. */
     SEND_LAG("sendLagMillis");
 

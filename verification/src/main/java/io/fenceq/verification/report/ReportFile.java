@@ -92,9 +92,16 @@ public final class ReportFile {
             }
             Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
             for (Latency latency : Latency.values()) {
-                byte[] bytes =
-                        report.required("histograms").required(latency.name()).binaryValue();
-                histograms.put(latency, Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0));
+                JsonNode encoded = report.required("histograms");
+                // Reports of release 0.1.0 lack the completion latency.
+                histograms.put(
+                        latency,
+                        latency == Latency.COMPLETION && !encoded.has(latency.name())
+                                ? Latency.createHistogram()
+                                : Histogram.decodeFromCompressedByteBuffer(
+                                        ByteBuffer.wrap(
+                                                encoded.required(latency.name()).binaryValue()),
+                                        0));
             }
             return new RunResult(
                     MAPPER.treeToValue(report.required("workload"), Workload.class),

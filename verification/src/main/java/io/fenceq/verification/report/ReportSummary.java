@@ -37,6 +37,7 @@ public final class ReportSummary {
                 result.getPercentiles(Latency.DISPATCH).formatValues());
         appendLine(
                 "Enqueue latency", "%s", result.getPercentiles(Latency.ENQUEUE).formatValues());
+        appendLine("Completion", "%s", result.getPercentiles(Latency.COMPLETION).formatValues());
         appendLine("Send lag", "%s", result.getPercentiles(Latency.SEND_LAG).formatValues());
         if (result.fdatasyncMillis() != null) {
             appendLine("fdatasync", "%s", result.fdatasyncMillis().formatValues());

@@ -2,6 +2,10 @@ package io.fenceq.verification.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import java.util.Objects;
+
 /** The load of one generator process. docs/testing.md describes each field. */
 public record Workload(
         int version,
@@ -18,6 +22,7 @@ public record Workload(
         boolean requiresStoreTimeouts,
         boolean hasOperator,
         boolean usesSqs,
+        Api api,
         Queues queues,
         Keys keys,
         Workers workers) {
@@ -25,6 +30,7 @@ public record Workload(
     private static final int MAX_SECONDS = 7 * 24 * 3600;
 
     public Workload {
+        api = Objects.requireNonNullElse(api, Api.SDK); // Reports of release 0.1.0 lack the field.
         checkArgument(version == VERSION, "version is %s, but this build reads only version %s", version, VERSION);
         checkArgument(
                 name.matches("[A-Za-z0-9_-]{1,64}"), "name must be 1 to 64 of A-Z a-z 0-9 _ -, but is '%s'", name);
@@ -52,7 +58,24 @@ public record Workload(
                                 && payloadBytes > 0),
                 "usesSqs needs queues.partitionCount and queues.countPerGroup of 1; keys.unkeyedFraction,"
                         + " delayedFraction and workers.unreliableCount of 0; a payload; and a worker for each queue");
+        checkArgument(
+                api == Api.SDK || (!usesSqs && workers.unreliableCount() == 0 && workers.failureFraction() == 0),
+                "api %s needs usesSqs of false, and workers.unreliableCount and workers.failureFraction of 0",
+                api);
         checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
+    }
+
+    /** How producers and workers call the brokers, unless {@code usesSqs} is set. */
+    public enum Api {
+        SDK,
+        GRPC,
+        HTTP;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /** Queue {@code i} belongs to ordering group {@code i / countPerGroup}; the skew applies to the groups. */
@@ -170,6 +193,7 @@ public record Workload(
                 requiresStoreTimeouts,
                 hasOperator,
                 usesSqs,
+                api,
                 newQueues,
                 newKeys,
                 newWorkers);

@@ -48,15 +48,36 @@ The tail follows the core threads' utilization, not the store timeouts. A profil
 IDs of one shard differ by multiples of 1,024, so they all shared a bucket (3% of the core thread). They are now multiplied by an
 odd constant first.
 
+The first choice was 200 µs for every loop, 4 writes in flight, a log entry every 700 µs, the parallel collector, and one client
+thread per two cores of a node's share.
+
+## After the gateways moved to the client threads
+
+One run of `peer` at 30,000 tasks/s, in which the settings changed every 5 s. The p99 is the range of four single seconds.
+
+| Paced loops | Entry interval (µs) | p50 / p99 (ms) | Commit at the broker (ms) | Server cores |
+|---|---|---|---|---|
+| All, 200 µs (first and last) | 700 | 2.99, 2.85 / 4.5-8.3 | 1.62, 1.55 | 5.1, 4.9 |
+| All, 100 µs | 700 | 2.51 / 4.2-6.2 | 1.36 | 5.5 |
+| All, 500 µs | 1,000 | 4.54 / 6.9-8.4 | 2.24 | 3.5 |
+| **Only the core, 200 µs** | 700 | 2.54 / 4.2-5.1 | 1.39 | 5.2 |
+| None | 700 | 2.56 / 4.7-7.2 | 1.40 | 5.9 |
+| None | 400 | 2.18 / 5.0-6.2 | 1.16 | 6.2 |
+| None | 0 | 2.17 / 4.8-7.9 | 1.18 | 6.6 |
+| None, and every loop polls for 300 µs before it sleeps | 700 | 2.10 / 4.2-8.4 | 1.19 | 9.3 |
+| None, with 1 read and 2 writes in flight | 700 | 2.74 / 4.2-5.7 | 1.36 | 5.4 |
+
+- Pacing the core alone costs no measurable latency and saves as much CPU as pacing everything, because the gateways and the store
+  wake up mostly for the core's output.
+- Polling buys 0.45 ms at the median for half again as much CPU, and nothing at p99. It was not kept.
+- Even 500 µs everywhere leaves 117 µs per task, so no setting reaches half of PostgreSQL's CPU. Latency is the first target.
+
 ## Choice
 
-200 µs for every loop with a burst of 16 iterations, so that a lightly loaded node adds no delay; 4 writes in flight; a log entry
-every 700 µs; the parallel collector; one client thread per two cores of a node's share. It favors latency, the first target.
+Only the core's loop is paced, at 200 µs with a burst of 16 iterations, so that a lightly loaded broker adds no delay.
 
 ## Not tried
 
-- Running the gateway on the client threads. It talks to the owner only through links, so this is possible without locks. It would
-  remove two hand-offs from each forwarded request and about half of the core thread's work.
-- Routing from the SDK to the owner, which would remove the forwarding of two thirds of all messages.
-- A filter of task keys at the owner, to skip the read. It would have to hold a week of keys to have no false negatives.
-- MicroRaft, which cannot stream snapshots.
+- A filter of task keys at the owner, to skip the read (0.3 ms). It would have to hold a week of keys to have no false negatives, so it
+  would speed up a benchmark and not a production cluster.
+- A broker and a replica in one process. Only a third of the brokers' requests would stay within it.

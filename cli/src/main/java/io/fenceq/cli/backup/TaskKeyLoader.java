@@ -1,5 +1,6 @@
 package io.fenceq.cli.backup;
 
+import com.google.common.util.concurrent.Futures;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.RestoredRows;
 import io.fenceq.core.shard.RowKeys;
@@ -14,10 +15,17 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * For benchmarks: writes rows of completed tasks directly to a store that no broker uses. The rows have random digests,
@@ -30,42 +38,66 @@ public final class TaskKeyLoader {
     /** Each pass covers all keys in order, so the passes overlap like the levels of an LSM tree that grew by itself. */
     private static final List<Integer> PERCENT_BY_PASS = List.of(90, 9, 1);
 
+    /** Keeps the log and the state machine busy while the next commit is encoded. */
+    private static final int THREAD_COUNT = 4;
+
     private final BlockingWriter writer;
+    private final int shard;
     private final SplittableRandom random = new SplittableRandom();
-    private final Mutations.Builder rows = new Mutations.Builder();
+    private final LeaseRecord lease;
+    private long lastSequence;
 
-    private TaskKeyLoader(BlockingWriter writer) {
+    private TaskKeyLoader(BlockingWriter writer, int shard) throws IOException, InterruptedException {
         this.writer = writer;
-    }
-
-    /** Returns the number of rows, which is {@code keyCount} rounded up to fill every shard equally. */
-    public static long loadTaskKeys(long keyCount, Function<EventLoop, CompletableFuture<Store>> connector)
-            throws IOException, InterruptedException {
-        try (var writer = new BlockingWriter(connector)) {
-            var loader = new TaskKeyLoader(writer);
-            int shardCount = writer.getLayout().getShardCount();
-            long loadedCount = 0;
-            for (int percent : PERCENT_BY_PASS) {
-                long rowCount = keyCount * percent / 100 / shardCount + 1;
-                for (int shard = 0; shard < shardCount; shard++) loader.loadShard(shard, rowCount);
-                loadedCount += rowCount * shardCount;
-            }
-            return loadedCount;
-        }
-    }
-
-    private void loadShard(int shard, long rowCount) throws IOException, InterruptedException {
+        this.shard = shard;
         long epoch = writeOperation(BlockingWriter.createLeaseProbe(shard), WriteResult.Fenced.class)
                 .lease()
                 .epoch();
         var acquisition =
                 new WriteOperation.AcquireLease(shard, random.nextLong(1, Long.MAX_VALUE), epoch, OWNER_NAME, 0);
-        LeaseRecord lease =
-                writeOperation(acquisition, WriteResult.Acquired.class).lease();
-        long sequence = lease.lastSequence();
+        lease = writeOperation(acquisition, WriteResult.Acquired.class).lease();
+        lastSequence = lease.lastSequence();
         // A broker stores the format version only with a shard's first commit.
-        if (sequence == 0) commitRows(shard, lease, ++sequence, RestoredRows.createEndMarker());
+        if (lastSequence == 0) commitRows(RestoredRows.createEndMarker());
+    }
 
+    /** Returns the number of rows, which is {@code keyCount} rounded up to fill every shard equally. */
+    public static long loadTaskKeys(long keyCount, Function<EventLoop, CompletableFuture<Store>> connector)
+            throws IOException, InterruptedException {
+        ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+        try (var writer = new BlockingWriter(connector)) {
+            int shardCount = writer.getLayout().getShardCount();
+            List<TaskKeyLoader> loaders =
+                    runForEachShard(threads, shardCount, shard -> () -> new TaskKeyLoader(writer, shard));
+            long loadedCount = 0;
+            for (int percent : PERCENT_BY_PASS) {
+                long rowCount = keyCount * percent / 100 / shardCount + 1;
+                for (long count : runForEachShard(
+                        threads, shardCount, shard -> () -> loaders.get(shard).loadRows(rowCount))) {
+                    loadedCount += count;
+                }
+            }
+            return loadedCount;
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private static <T> List<T> runForEachShard(
+            ExecutorService threads, int shardCount, IntFunction<Callable<T>> createTask) throws IOException {
+        List<T> results = new ArrayList<>();
+        for (Future<T> future : IntStream.range(0, shardCount)
+                .mapToObj(createTask)
+                .map(threads::submit)
+                .toList()) {
+            results.add(Futures.getChecked(future, IOException.class));
+        }
+        return results;
+    }
+
+    /** Returns {@code rowCount}. */
+    private long loadRows(long rowCount) throws IOException, InterruptedException {
+        Mutations.Builder rows = new Mutations.Builder();
         long expiresAtMillis = lease.shardTimeMillis() + RETENTION_MILLIS;
         TaskRecord.Builder record = TaskRecord.newBuilder()
                 .setState(TaskState.COMPLETED)
@@ -82,15 +114,15 @@ public final class TaskKeyLoader {
             record.setTaskId(index + 1).setContentDigest(random.nextLong());
             rows.put(key, record.build().toByteArray(), expiresAtMillis);
             if (rows.getByteCount() >= StoreExporter.CHUNK_BYTES || index == rowCount - 1) {
-                commitRows(shard, lease, ++sequence, rows.build());
+                commitRows(rows.build());
             }
         }
+        return rowCount;
     }
 
-    private void commitRows(int shard, LeaseRecord lease, long sequence, Mutations mutations)
-            throws IOException, InterruptedException {
+    private void commitRows(Mutations mutations) throws IOException, InterruptedException {
         writeOperation(
-                new WriteOperation.Commit(shard, lease.owner(), lease.epoch(), sequence, 0, mutations),
+                new WriteOperation.Commit(shard, lease.owner(), lease.epoch(), ++lastSequence, 0, mutations),
                 WriteResult.Committed.class);
     }
 
@@ -98,7 +130,7 @@ public final class TaskKeyLoader {
             throws IOException, InterruptedException {
         WriteResult result = writer.writeOperations(List.of(operation)).get(0);
         if (!expectedClass.isInstance(result))
-            throw new IOException("another owner has written to shard " + operation.shard() + ": " + result);
+            throw new IOException("another owner has written to shard " + shard + ": " + result);
         return expectedClass.cast(result);
     }
 }

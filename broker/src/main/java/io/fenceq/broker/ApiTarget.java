@@ -53,7 +53,8 @@ record ApiTarget(String path, List<String> segments, List<Map.Entry<String, Stri
     private static String decodePercents(String text) {
         String description = "the URL component " + ApiException.quoteText(text);
         try {
-            return JsonReader.decodeUtf8(URLDecoder.decode(text, ISO_8859_1).getBytes(ISO_8859_1), description);
+            return JsonReader.decodeUtf8(URLDecoder.decode(text, ISO_8859_1).getBytes(ISO_8859_1), description)
+                    .toString();
         } catch (IllegalArgumentException e) {
             throw ApiException.createInvalidArgument(description + " has a malformed percent escape; write % as %25");
         }

@@ -1,5 +1,6 @@
 package io.fenceq.broker;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 import static io.fenceq.broker.ApiException.createInvalidArgument;
 import static io.fenceq.broker.ApiException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -17,6 +19,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Base64;
 import java.util.HashSet;
@@ -40,7 +43,7 @@ final class JsonReader {
                     .maxTokenCount(ClientLimits.MAX_FIELD_COUNT)
                     .build())
             .build();
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** Errors never show the values of these fields. */
     private static final Set<String> CONFIDENTIAL_NAMES = Set.of("payload", "payloadBase64", "headers", "receipt");
@@ -78,8 +81,10 @@ final class JsonReader {
 
     /** Reads a JSON object. An empty body stands for an empty object. */
     void readBody(byte[] body) {
-        String text = decodeUtf8(body, "the request body");
-        try (JsonParser json = FACTORY.createParser(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text)) {
+        CharBuffer text = decodeUtf8(body, "the request body");
+        int offset = text.hasRemaining() && text.get(0) == BYTE_ORDER_MARK ? 1 : 0;
+        // Jackson finds a string in an array without copying it.
+        try (JsonParser json = FACTORY.createParser(text.array(), offset, text.limit() - offset)) {
             try {
                 if (json.nextToken() == null) return;
                 if (!json.isExpectedStartObjectToken()) {
@@ -100,13 +105,13 @@ final class JsonReader {
                         + ", column " + location.getColumnNr());
             }
         } catch (IOException e) {
-            throw new IllegalStateException("cannot open or close a parser of a string", e);
+            throw new IllegalStateException("cannot open or close a parser of an array", e);
         }
     }
 
-    static String decodeUtf8(byte[] bytes, String description) {
+    static CharBuffer decodeUtf8(byte[] bytes, String description) {
         try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
         } catch (CharacterCodingException e) {
             throw createInvalidArgument(description + " is not valid UTF-8");
         }
@@ -175,7 +180,7 @@ final class JsonReader {
     }
 
     private Object convertText(JsonField target, FieldDescriptor field, String text) {
-        if (text.codePoints().anyMatch(c -> c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
+        if (hasUnpairedSurrogate(text)) {
             throw createInvalidArgument(getPath(target) + " contains an unpaired UTF-16 surrogate");
         }
         boolean isBase64 = target.name().endsWith(JsonNames.BASE64_SUFFIX);
@@ -183,8 +188,7 @@ final class JsonReader {
         try {
             value = switch (field.getType()) {
                 case STRING -> text;
-                case BYTES ->
-                    isBase64 ? ByteString.copyFrom(Base64.getDecoder().decode(text)) : ByteString.copyFromUtf8(text);
+                case BYTES -> isBase64 ? unsafeWrap(Base64.getDecoder().decode(text)) : ByteString.copyFromUtf8(text);
                 case BOOL -> Map.of("true", true, "false", false).get(text);
                 case UINT32 -> text.startsWith("-") ? null : Integer.valueOf(text);
                 case INT64 -> Long.valueOf(text);
@@ -198,6 +202,16 @@ final class JsonReader {
         }
         if (value == null) throw createTypeError(target, isBase64 ? "Base64" : describeType(field), quoteText(text));
         return value;
+    }
+
+    /** A stream of code points would take milliseconds for a large payload. */
+    private static boolean hasUnpairedSurrogate(String text) {
+        try {
+            var unused = Utf8.encodedLength(text);
+            return false;
+        } catch (IllegalArgumentException e) {
+            return true;
+        }
     }
 
     private static @Nullable EnumValueDescriptor findEnumValue(FieldDescriptor field, String name) {

@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -59,12 +60,23 @@ public final class JsonWriter {
                 for (Object element : (List<?>) value) writeValue(json, field, element);
                 json.writeEndArray();
             } else if (value instanceof ByteString bytes) {
-                if (bytes.isValidUtf8()) json.writeStringField(name, bytes.toStringUtf8());
-                else json.writeBinaryField(name + JsonNames.BASE64_SUFFIX, bytes.toByteArray());
+                writeBytesField(json, name, bytes);
             } else {
                 json.writeFieldName(name);
                 writeValue(json, field, value);
             }
+        }
+    }
+
+    private static void writeBytesField(JsonGenerator json, String name, ByteString bytes) throws IOException {
+        if (bytes.isValidUtf8()) {
+            json.writeFieldName(name);
+            json.writeUTF8String(bytes.toByteArray(), 0, bytes.size());
+        } else {
+            // The JDK's encoder is vectorized, unlike Jackson's.
+            byte[] encoded = Base64.getEncoder().encode(bytes.toByteArray());
+            json.writeFieldName(name + JsonNames.BASE64_SUFFIX);
+            json.writeRawUTF8String(encoded, 0, encoded.length);
         }
     }
 

@@ -167,6 +167,20 @@ class HttpApiTest {
     }
 
     @Test
+    void returnsLargePayloadsUnchanged() throws Exception {
+        broker.createQueue("mixed");
+        String path = "/v1/queues/mixed/tasks";
+        broker.call("POST", path, "{'taskKey':'a','payload':'" + "a€\\n\\\\\\ud83d\\udcb3".repeat(30_000) + "'}");
+        assertEquals(
+                "a€\n\\\uD83D\uDCB3".repeat(30_000),
+                leaseTask("mixed").required("payload").textValue());
+
+        String base64 = "/+8A".repeat(100_000);
+        broker.call("POST", path, "{'taskKey':'b','payloadBase64':'" + base64 + "'}");
+        assertEquals(base64, leaseTask("mixed").required("payloadBase64").textValue());
+    }
+
+    @Test
     void acceptsLargestPayloadInItsLongestEncoding() throws Exception {
         broker.createQueue("large");
         broker.call("POST", "/v1/queues/large/tasks", "{'taskKey':'a','payload':'" + "\\u0000".repeat(1 << 20) + "'}");

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.simulation.runtime.Network;
@@ -90,6 +91,52 @@ class ManyBrokersScenarioTest {
         scenario.scheduler.runFor(200 * MILLI);
         long packetsPerPool = (network.getPacketCount() - firstPacketCount) / BROKER_COUNT;
         assertTrue(packetsPerPool < BROKER_COUNT, "packetsPerPool=" + packetsPerPool);
+    }
+
+    @Test
+    void longPollSendsFewerPacketsThanOnePerOwner() {
+        int taskCount = 50;
+        for (int index = 0; index <= taskCount; index++) scenario.enqueueTask("key" + index, "task" + index);
+        assertEquals(1, leaseTasks(1, 1_000).size());
+
+        Network network = scenario.cluster.getNetwork();
+        long firstPacketCount = network.getPacketCount();
+        for (int index = 0; index < taskCount; index++)
+            assertEquals(1, leaseTasks(1, 1_000).size());
+        long packetsPerPoll = (network.getPacketCount() - firstPacketCount) / taskCount;
+        assertTrue(packetsPerPoll < BROKER_COUNT, "packetsPerPoll=" + packetsPerPoll);
+    }
+
+    @Test
+    void longPollFindsAReadyTaskEvenIfItsWaitIsShorterThanARoundTrip() {
+        scenario.cluster.getNetwork().setMaxLatencyNanos(8 * MILLI);
+        for (int index = 0; index < 10; index++) {
+            scenario.enqueueTask("key" + index, "task" + index);
+            assertEquals(1, leaseTasks(1, 1).size());
+        }
+    }
+
+    @Test
+    void onlyAPollWithoutAWaitHoldsItsTasksWhileItVisitsFurtherOwners() {
+        for (int index = 0; index < 100; index++) scenario.enqueueTask("key" + index, "task" + index);
+        assertEquals(1, countOwners(leaseTasks(100, 1_000)));
+        assertTrue(countOwners(leaseTasks(100, 0)) > 1);
+    }
+
+    private List<LeasedTask> leaseTasks(int maxTasks, long waitMillis) {
+        Request.Builder poll = Scenario.createPoll();
+        poll.getLeaseTasksBuilder().setMaxTasks(maxTasks).setWaitMillis(waitMillis);
+        return scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasksList();
+    }
+
+    private long countOwners(List<LeasedTask> tasks) {
+        Request.Builder request = Request.newBuilder();
+        request.getGetQueueBuilder().setQueue(Scenario.QUEUE);
+        var queue = scenario.call(scenario.getOwner(), request).getGetQueue();
+        return tasks.stream()
+                .map(task -> queue.getPartitions(task.getPartition()).getOwner())
+                .distinct()
+                .count();
     }
 
     /** Gives the queue one partition, in the next shard. */

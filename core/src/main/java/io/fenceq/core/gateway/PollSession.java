@@ -19,12 +19,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One LeaseTasks request. It asks the owners whether they have tasks, so that it finds every task that was ready when it
- * arrived, and pulls from one owner at a time, so that its response has a bounded size.
+ * One LeaseTasks request. Before it returns nothing, it asks the owners whether they have tasks, so that it finds every
+ * task that was ready when it arrived. It pulls from one owner at a time, so that its response has a bounded size. Each
+ * pull takes a commit, so a poll that may wait returns the tasks of one pull at once. See journal/width.md.
  */
 final class PollSession extends Session {
     private static final long MAX_RESPONSE_BYTES = 2_500_000;
-    /** Once it has a task, a poll visits at most this many owners, and waits at most this long for further ones. */
+    /** Once it has a task, a poll without a wait visits at most this many owners, for at most this long. */
     private static final int MAX_PRODUCTIVE_PULLS = 4;
 
     private static final long MAX_COLLECTION_TIME = 50 * MILLISECOND;
@@ -32,6 +33,9 @@ final class PollSession extends Session {
     private static final long PROBE_TIMEOUT = SECOND;
 
     private static final long PULL_TIMEOUT = 4 * SECOND;
+
+    /** With more owners, a poll that may wait relies on their announcements, and probes only when its wait ends. */
+    private static final int MAX_EAGER_PROBES = 8;
 
     private record AttemptId(int shard, long taskId, int attempt) {}
 
@@ -47,6 +51,7 @@ final class PollSession extends Session {
     private long remainingBytes = MAX_RESPONSE_BYTES;
     private int pendingProbeCount;
     private int productivePullCount;
+    private boolean hasSentProbes;
     private boolean mayHaveLostHandOut;
     private boolean isFinished;
 
@@ -62,15 +67,20 @@ final class PollSession extends Session {
     }
 
     void start(Collection<OwnerLink> owners) {
+        owners.forEach(pool.subscriptions::subscribe);
+        if (request.getWaitMillis() == 0 || owners.size() <= MAX_EAGER_PROBES) sendProbes(owners);
+        polls.pools.addSession(this);
+        offerCredits();
+    }
+
+    private void sendProbes(Collection<OwnerLink> owners) {
+        hasSentProbes = true;
         for (OwnerLink link : owners) {
-            pool.subscriptions.subscribe(link);
             long probeId = polls.pools.createId();
             link.pollsByProbeId.put(probeId, this);
             link.append().addProbes(Probe.newBuilder().setProbeId(probeId).setPoolId(pool.id));
             pendingProbeCount++;
         }
-        polls.pools.addSession(this);
-        offerCredits();
     }
 
     /** Returns the leased tasks, and forgets their payloads. */
@@ -99,6 +109,9 @@ final class PollSession extends Session {
     void checkFinished() {
         if (isFinished) return;
         long nowNanos = getNanos();
+        if (!hasSentProbes && nowNanos >= waitDeadlineNanos && tasks.isEmpty()) {
+            sendProbes(pool.subscriptions.getLinks());
+        }
         boolean hasVisitedOwners = pendingProbeCount == 0 && !pool.hasAnnouncedTasks();
         boolean isDone = nowNanos >= probeDeadlineNanos || (nowNanos >= waitDeadlineNanos && hasVisitedOwners);
         if (pulls.isEmpty() ? isDone : nowNanos >= probeDeadlineNanos + PULL_TIMEOUT) {
@@ -167,7 +180,7 @@ final class PollSession extends Session {
         if (!tasks.isEmpty()) productivePullCount++;
         if (remainingTasks == 0
                 || remainingBytes <= 0
-                || productivePullCount == MAX_PRODUCTIVE_PULLS
+                || productivePullCount == (request.getWaitMillis() == 0 ? MAX_PRODUCTIVE_PULLS : 1)
                 || getNanos() >= probeDeadlineNanos) {
             finish();
         } else {

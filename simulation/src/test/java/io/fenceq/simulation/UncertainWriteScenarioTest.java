@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Request;
@@ -27,6 +28,20 @@ import org.junit.jupiter.api.Test;
 class UncertainWriteScenarioTest {
     private final Scenario scenario = new Scenario(1);
     private final SimulatedBroker firstOwner = scenario.getOwner();
+
+    @Test
+    void stopsResendingLargeCommitsToAStoreThatHasNotAnswered() {
+        List<Runnable> heldWrites = scenario.holdWritesOf(scenario.getOwner());
+        var enqueue = Scenario.createEnqueue("key", "large");
+        enqueue.getEnqueueTaskBuilder().setPayload(ByteString.copyFrom(new byte[200_000]));
+        var response = scenario.submit(scenario.getOwner(), enqueue);
+        scenario.scheduler.runFor(500 * MILLI);
+        assertEquals(2, heldWrites.size());
+
+        scenario.holdWrites(0);
+        heldWrites.forEach(Runnable::run);
+        assertTrue(scenario.await(response).hasEnqueueTask());
+    }
 
     @Test
     void rejectsLateWriteOfPreviousTenureAndPreservesKeyOrder() {

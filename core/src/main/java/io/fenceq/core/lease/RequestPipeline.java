@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  *
  * <p>A request is overdue after twice the median latency, or once a later request has overtaken it. A deadline based on
  * a high percentile would feed back on itself, because retried requests form that percentile. Exponential backoff and a
- * retry budget keep a slow store from being flooded.
+ * retry budget keep a slow store from being flooded, and so does a limit on the overdue bytes that it may still hold.
  */
 final class RequestPipeline<O, R> {
     private static final long MAX_BACKOFF = 250 * MILLISECOND;
@@ -27,6 +27,7 @@ final class RequestPipeline<O, R> {
     private static final long NANOS_PER_BYTE = 10;
     private static final double RETRIES_PER_SUCCESS = 0.5;
     private static final double MAX_RETRY_BUDGET = 16;
+    private static final int MAX_BATCH_BYTES_PER_STALLED_BYTE = 4;
 
     /**
      * What distinguishes reads from writes.
@@ -66,6 +67,7 @@ final class RequestPipeline<O, R> {
         private final List<ResultHandler<R>> handlers = new ArrayList<>();
         private final int maxBytes;
         private long byteCount;
+        private long number;
         private long sentNanos;
         private long deadlineNanos;
         private List<R> results = List.of();
@@ -92,9 +94,12 @@ final class RequestPipeline<O, R> {
     private final ArrayDeque<Source<O, R>> sources = new ArrayDeque<>();
     // Requests that are neither answered nor overdue, oldest first.
     private final List<Request<O, R>> inFlight = new ArrayList<>();
+    // Overdue requests that are neither answered nor overtaken, and so may be queued in a saturated store.
+    private final List<Request<O, R>> stalled = new ArrayList<>();
     private double medianNanos = 10 * MILLISECOND;
     private double retryBudget = MAX_RETRY_BUDGET;
     private int consecutiveOverdueCount;
+    private long sentCount;
     // Whether operations did not fit into the last request.
     private boolean isBacklogged;
 
@@ -112,7 +117,7 @@ final class RequestPipeline<O, R> {
     }
 
     void flush() {
-        while (!sources.isEmpty() && inFlight.size() < getMaxRequestsInFlight()) {
+        while (!sources.isEmpty() && inFlight.size() < getMaxRequestsInFlight() && !isStoreSaturated()) {
             var request = new Request<O, R>(Math.min(context.options.maxBatchBytes(), kind.maxRequestBytes()));
             while (!sources.isEmpty() && !request.isFull()) {
                 Source<O, R> source = sources.remove();
@@ -124,6 +129,17 @@ final class RequestPipeline<O, R> {
         }
     }
 
+    /**
+     * Each retry repeats all unconfirmed commits of its shards, so unlimited retries keep a saturated store saturated.
+     * One stalled request may just be lost. See journal/scale.md.
+     */
+    private boolean isStoreSaturated() {
+        if (stalled.size() < 2) return false;
+        long stalledBytes =
+                stalled.stream().mapToLong(request -> request.byteCount).sum();
+        return stalledBytes >= context.options.maxBatchBytes() / MAX_BATCH_BYTES_PER_STALLED_BYTE;
+    }
+
     private int getMaxRequestsInFlight() {
         return context.options.maxRequestsInFlight() * (isBacklogged ? kind.backlogWindowFactor() : 1);
     }
@@ -131,6 +147,7 @@ final class RequestPipeline<O, R> {
     private void send(Request<O, R> request) {
         long baseNanos = Math.max(kind.minDeadlineNanos(), 2 * (long) medianNanos) + request.byteCount * NANOS_PER_BYTE;
         long backoffNanos = Math.min(baseNanos << Math.min(consecutiveOverdueCount, 8), MAX_BACKOFF);
+        request.number = sentCount++;
         request.sentNanos = context.getNanos();
         request.deadlineNanos = request.sentNanos + Math.max(baseNanos, backoffNanos);
         inFlight.add(request);
@@ -146,6 +163,7 @@ final class RequestPipeline<O, R> {
                 results.size(),
                 request.operations.size());
         request.results = results;
+        stalled.remove(request);
         boolean isDefinite = true;
         for (int i = 0; i < results.size(); i++) {
             if (kind.indefiniteResult().isInstance(results.get(i))) isDefinite = false;
@@ -161,12 +179,14 @@ final class RequestPipeline<O, R> {
         long latencyNanos = context.getNanos() - request.sentNanos;
         context.metrics.recordLatency(kind.latency(), latencyNanos);
         // Equal steps up and down converge on the median. A larger step follows a sudden slowdown.
-        medianNanos *= latencyNanos > 16 * medianNanos ? 1.25 : latencyNanos > medianNanos ? 1.05 : 1 / 1.05;
+        boolean isSlowdown = latencyNanos > (retryBudget < 1 ? 2 : 16) * medianNanos;
+        medianNanos *= isSlowdown ? 1.25 : latencyNanos > medianNanos ? 1.05 : 1 / 1.05;
         medianNanos = Math.max(medianNanos, kind.minDeadlineNanos() / 8.0);
         retryBudget = Math.min(MAX_RETRY_BUDGET, retryBudget + RETRIES_PER_SUCCESS);
         int index = inFlight.indexOf(request);
         if (index >= 0) inFlight.remove(index);
         for (; kind.isAnsweredInOrder() && index > 0 && retryBudget >= 1; index--) markOverdue(inFlight.get(0));
+        if (!stalled.isEmpty()) stalled.removeIf(other -> other.number < request.number);
         consecutiveOverdueCount = 0;
         deadlineTimer.cancel();
         for (Request<O, R> other : inFlight) deadlineTimer.scheduleBy(other.deadlineNanos);
@@ -185,6 +205,7 @@ final class RequestPipeline<O, R> {
 
     private void markOverdue(Request<O, R> request) {
         inFlight.remove(request);
+        if (request.results.isEmpty()) stalled.add(request);
         retryBudget = Math.max(0, retryBudget - 1);
         consecutiveOverdueCount++;
         for (int i = 0; i < request.handlers.size(); i++) {

@@ -9,7 +9,10 @@ import io.fenceq.core.proto.ShardTransfer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -24,7 +27,7 @@ final class LoadBalancer {
 
     private static final long PERIOD = SECOND;
 
-    /** After shards have moved, the first period is partial, and the second tells the other brokers. */
+    /** A shorter imbalance may be the burst after a stall. */
     private static final int IMBALANCED_PERIODS_BEFORE_TRANSFER = 3;
 
     /** In units of {@code BrokerOptions.loadResolution}. A broker with less load keeps its shards. */
@@ -41,6 +44,8 @@ final class LoadBalancer {
     private final Membership membership;
     private final Timers.Timer periodTimer;
     private final long[] requestCountsByShard;
+    // The brokers whose published loads may predate a change of their shards.
+    private final Map<Long, Long> changeNanosByIncarnation = new HashMap<>();
     private long periodStartNanos;
     private int imbalancedPeriodCount;
 
@@ -56,14 +61,16 @@ final class LoadBalancer {
         requestCountsByShard[shard] += requestCount;
     }
 
-    void onOwnersChanged() {
-        imbalancedPeriodCount = 0;
+    void onOwnersChanged(Set<Long> incarnations) {
+        for (long incarnation : incarnations) changeNanosByIncarnation.put(incarnation, context.getNanos());
+        if (incarnations.contains(membership.getIncarnation())) imbalancedPeriodCount = 0;
     }
 
     private void endPeriod() {
         long elapsedNanos = context.getNanos() - periodStartNanos;
         periodStartNanos += elapsedNanos;
         periodTimer.scheduleWithin(PERIOD);
+        changeNanosByIncarnation.values().removeIf(nanos -> periodStartNanos - nanos > 2 * PERIOD);
         long[] loadsByShard = Arrays.stream(requestCountsByShard)
                 .map(requestCount -> requestCount * SECOND / elapsedNanos)
                 .toArray();
@@ -100,7 +107,8 @@ final class LoadBalancer {
         int rank = ranking.stream().map(Peer::getIncarnation).toList().indexOf(membership.getIncarnation());
         if (load <= MAX_LOAD_FACTOR * meanLoad || rank < 0 || rank >= ranking.size() / 2) return List.of();
         Peer target = ranking.get(ranking.size() - 1 - rank);
-        if (target.state().getWithheldStepCount() > 0) return List.of();
+        if (target.state().getWithheldStepCount() > 0 || changeNanosByIncarnation.containsKey(target.getIncarnation()))
+            return List.of();
 
         // The target's true load may be this high. Counting on less could pass a shard back and forth forever.
         long targetLoad = (long) ((1 + LOAD_TOLERANCE) * target.state().getLoad()) + resolution;

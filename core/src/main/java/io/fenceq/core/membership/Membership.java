@@ -192,7 +192,7 @@ public final class Membership {
         membersByIncarnation = Maps.uniqueIndex(view.members(), Member::incarnation);
         Placement previousPlacement = placement;
         placement = placement.computeNext(view.members(), context.layout.getShardCount());
-        if (!placement.hasSameOwners(previousPlacement)) loadBalancer.onOwnersChanged();
+        loadBalancer.onOwnersChanged(placement.listChangedOwners(previousPlacement));
         linkTargets = ImmutableSet.<Member>builder()
                 .addAll(placement.listOwners())
                 .addAll(view.members().stream().filter(Member::isDraining).iterator())

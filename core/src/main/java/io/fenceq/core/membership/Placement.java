@@ -2,12 +2,13 @@ package io.fenceq.core.membership;
 
 import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,11 +76,15 @@ public final class Placement {
         return List.of(ownersByShard);
     }
 
-    boolean hasSameOwners(Placement other) {
-        return ownersByShard.length == other.ownersByShard.length
-                && IntStream.range(0, ownersByShard.length)
-                        .allMatch(shard ->
-                                ownersByShard[shard].incarnation() == other.ownersByShard[shard].incarnation());
+    /** Returns the incarnations of the members that have gained or lost a shard since {@code previous}. */
+    Set<Long> listChangedOwners(Placement previous) {
+        Set<Long> incarnations = new HashSet<>();
+        for (int shard = 0; shard < Math.min(ownersByShard.length, previous.ownersByShard.length); shard++) {
+            long owner = ownersByShard[shard].incarnation();
+            long previousOwner = previous.ownersByShard[shard].incarnation();
+            if (owner != previousOwner) Collections.addAll(incarnations, owner, previousOwner);
+        }
+        return incarnations;
     }
 
     boolean isSuperseded(ShardTransfer transfer) {

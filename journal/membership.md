@@ -47,7 +47,8 @@ These were compared by arithmetic. Only the last was built.
 
 ## Known costs
 
-- If a broker and the leader of group 0 die together, the digests never match. The broker is removed only after the
-  election and the full grace period.
+- If a broker and the leader of group 0 die together, the digests never match. Followers therefore note which
+  brokers close their connections. If those and the registered brokers add up to the size of the previous view, the grace period ends
+  after 250 ms. A machine that fails without closing its connections still costs the election and the full grace period.
 - A broker that reaches the followers but not the leader is removed, although the store is available.
 - Two live processes with one name replace each other on every heartbeat.

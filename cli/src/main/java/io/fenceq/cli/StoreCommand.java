@@ -2,6 +2,7 @@ package io.fenceq.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
@@ -47,9 +48,17 @@ final class StoreCommand implements Callable<Integer> {
             split = "\\s*,\\s*",
             splitSynopsisLabel = ",",
             paramLabel = "NAME=HOST:PORT",
-            description = "Required. All nodes of the replica set, including this one.")
+            description =
+                    "Required. This node and all others of a new replica set, or at least one of an existing set.")
     @Nullable
     Map<String, String> addressByNodeName;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "This node's failure domain. No zone may hold a majority of a replica set.")
+    @Nullable
+    String zone;
 
     @Option(
             names = "--listen",
@@ -101,6 +110,7 @@ final class StoreCommand implements Callable<Integer> {
                 name != null && dataDirectory != null && addressByNodeName != null,
                 "store requires --name, --data-dir and --nodes");
         StoreNodeOptions options = StoreNodeOptions.of(dataDirectory, name, addressByNodeName)
+                .withZone(Strings.nullToEmpty(zone))
                 .withShardCount(shardCount)
                 .withGroupCount(groupCount)
                 .withReplicaSet(ReplicaSet.parseText(replicaSet))
@@ -139,7 +149,11 @@ final class StoreCommand implements Callable<Integer> {
         @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "A replica that stays.")
         String address = "";
 
-        @Option(names = "--add", split = ",", paramLabel = "NAME", description = "Running nodes that all --nodes list.")
+        @Option(
+                names = "--add",
+                split = ",",
+                paramLabel = "NAME",
+                description = "Running nodes with a current replica in their --nodes.")
         Set<String> addedNames = new HashSet<>();
 
         @Option(names = "--remove", split = ",", paramLabel = "NAME", description = "Current replicas.")

@@ -87,6 +87,7 @@ public final class StoreNode implements AutoCloseable {
         ConsensusOptions consensusOptions = new ConsensusOptions(
                 path.resolve("raft"),
                 options.nodeName(),
+                options.zone(),
                 options.addressByNodeName(),
                 options.groupCount(),
                 "shardCount=" + options.shardCount()
@@ -167,7 +168,7 @@ public final class StoreNode implements AutoCloseable {
 
         @Override
         public List<String> getReplicaAddresses() {
-            return List.copyOf(options.addressByNodeName().values());
+            return consensus.getMemberAddresses();
         }
 
         @Override

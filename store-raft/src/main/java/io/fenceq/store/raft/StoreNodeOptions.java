@@ -14,7 +14,8 @@ import java.util.TreeMap;
  * The settings of one store node. Invalid values throw {@link IllegalArgumentException}.
  *
  * @param dataDirectory holds all of the node's state
- * @param addressByNodeName host:port of every replica, this one included, as brokers and other replicas reach it
+ * @param zone the failure domain of this node, or empty
+ * @param addressByNodeName host:port of this node and the replicas, as brokers and other replicas reach them
  * @param listenAddress host:port; by default the node's own entry in {@code addressByNodeName}
  * @param shardCount fixed at initialization, and equal on all nodes
  * @param groupCount the number of Raft groups; fixed at initialization, and equal on all nodes
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 public record StoreNodeOptions(
         Path dataDirectory,
         String nodeName,
+        String zone,
         Map<String, String> addressByNodeName,
         String listenAddress,
         int shardCount,
@@ -59,6 +61,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                "",
                 addressByNodeName,
                 getOwnAddress(nodeName, addressByNodeName),
                 DEFAULT_SHARD_COUNT,
@@ -69,10 +72,26 @@ public record StoreNodeOptions(
                 WriteTimeouts.NONE);
     }
 
+    public StoreNodeOptions withZone(String zoneName) {
+        return new StoreNodeOptions(
+                dataDirectory,
+                nodeName,
+                zoneName,
+                addressByNodeName,
+                listenAddress,
+                shardCount,
+                groupCount,
+                replicaSet,
+                memoryBudgetBytes,
+                diskQuotaBytes,
+                writeTimeouts);
+    }
+
     public StoreNodeOptions withListenAddress(String address) {
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 address,
                 shardCount,
@@ -87,6 +106,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 listenAddress,
                 count,
@@ -101,6 +121,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 listenAddress,
                 shardCount,
@@ -115,6 +136,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 listenAddress,
                 shardCount,
@@ -129,6 +151,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 listenAddress,
                 shardCount,
@@ -143,6 +166,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 listenAddress,
                 shardCount,
@@ -158,6 +182,7 @@ public record StoreNodeOptions(
         return new StoreNodeOptions(
                 dataDirectory,
                 nodeName,
+                zone,
                 addressByNodeName,
                 listenAddress,
                 shardCount,

@@ -95,11 +95,7 @@ class StoreNodeTest {
             BlockingStore store = connectAndAcquire(cluster);
             cluster.assignAddress("store-3");
             cluster.assignAddress("store-4");
-            for (String name : NODE_NAMES) {
-                cluster.stopNode(name);
-                cluster.startNode(name);
-                commitRows(store, 5);
-            }
+            commitRows(store, 15);
             cluster.startNode("store-3");
             List<String> addresses = cluster.getAddresses();
             new StoreAdmin(TransportSecurity.PLAINTEXT)

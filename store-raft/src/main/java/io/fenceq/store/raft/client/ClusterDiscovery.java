@@ -2,6 +2,7 @@ package io.fenceq.store.raft.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Throwables;
 import io.fenceq.store.Store;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Messages;
@@ -60,18 +61,19 @@ final class ClusterDiscovery {
 
     private void askSeed(String address) {
         if (isFinished()) return;
-        SingleCall.sendRequest(
+        AdminConnection.sendSingleRequest(
                         eventLoop,
                         security,
                         address,
                         clientName,
-                        SingleCall.Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))
+                        AdminConnection.Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))
                 .whenComplete((description, failure) -> {
                     if (isFinished()) return;
                     if (failure == null) {
                         addDescription(address, description);
                     } else {
-                        lastFailure = String.valueOf(failure.getMessage());
+                        lastFailure =
+                                String.valueOf(Throwables.getRootCause(failure).getMessage());
                         eventLoop.schedule(() -> askSeed(address), NodeConnection.RECONNECT_DELAY_MILLIS, MILLISECONDS);
                     }
                     if (!unansweredSeeds.remove(address) || !unansweredSeeds.isEmpty() || isFinished()) return;

@@ -98,11 +98,15 @@ final class LeaderRouter {
         if (!canRemoveNodes) return;
         nodeByAddress.entrySet().removeIf(entry -> {
             NodeConnection node = entry.getValue();
-            if (listedAddresses.contains(entry.getKey())
-                    || !node.getReplicaAddresses().isEmpty()) return false;
+            if (listedAddresses.contains(entry.getKey()) || isLeaderOfAnyGroup(node)) return false;
             node.close();
             return true;
         });
+    }
+
+    private boolean isLeaderOfAnyGroup(NodeConnection node) {
+        return Arrays.stream(leaderByGroup)
+                .anyMatch(leader -> leader != null && leader.node().equals(node));
     }
 
     private void addNode(String address) {

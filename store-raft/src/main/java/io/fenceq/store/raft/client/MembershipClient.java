@@ -91,7 +91,7 @@ final class MembershipClient {
     }
 
     private void transmitHeartbeat(Member member) {
-        Heartbeat heartbeat = new Heartbeat(member, view.version(), digest, isViewOutdated);
+        Heartbeat heartbeat = new Heartbeat(member, view.version(), digest, memberByName.size(), isViewOutdated);
         leaderSender.accept(heartbeat.encode(Messages.startFrame(Messages.HEARTBEAT, lastRequestId)));
     }
 

@@ -65,7 +65,7 @@ final class NodeConnection implements ConnectionListener {
         return state != null && state.isSpaceLow();
     }
 
-    /** Returns the nodes that this node is configured with, or none while it is disconnected. */
+    /** Returns the replicas that this node knows of, or none while it is disconnected. */
     List<String> getReplicaAddresses() {
         return state == null ? List.of() : state.replicaAddresses();
     }

@@ -2,7 +2,7 @@ package io.fenceq.store.raft.client;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.StoreExporter;
-import io.fenceq.store.raft.client.SingleCall.Request;
+import io.fenceq.store.raft.client.AdminConnection.Request;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Messages;
@@ -21,6 +21,7 @@ import java.util.function.Function;
 /** Exports shards from one snapshot per group, which the group's leader takes when its first shard is exported. */
 public final class RaftStoreExporter implements StoreExporter {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final String CLIENT_NAME = "backup";
 
     private record GroupId(int setIndex, int group) {}
@@ -32,6 +33,7 @@ public final class RaftStoreExporter implements StoreExporter {
     private final List<String> seedAddresses;
     private final ClusterDescription anySet;
     private final Map<Integer, ClusterDescription> descriptionsBySetIndex = new HashMap<>();
+    private final Map<String, AdminConnection> connectionsByAddress = new HashMap<>();
     private final Map<GroupId, Export> exportsByGroup = new HashMap<>();
 
     /** {@code seedAddresses} must include a running node of each replica set whose shards are exported. */
@@ -40,7 +42,8 @@ public final class RaftStoreExporter implements StoreExporter {
         this.security = security;
         this.seedAddresses = seedAddresses;
         try {
-            anySet = callAnyNode(seedAddresses, this::describeSet);
+            anySet = StoreAdmin.retryCall(
+                    CONNECT_TIMEOUT, () -> StoreAdmin.getFirstResult(seedAddresses, this::describeSet));
         } catch (IOException | InterruptedException e) {
             close();
             throw e;
@@ -114,7 +117,9 @@ public final class RaftStoreExporter implements StoreExporter {
     }
 
     private <T> CompletableFuture<T> sendRequest(String address, Request<T> request) {
-        return SingleCall.sendRequest(eventLoop, security, address, CLIENT_NAME, request);
+        return connectionsByAddress
+                .computeIfAbsent(address, key -> new AdminConnection(eventLoop, security, key, CLIENT_NAME))
+                .sendRequest(request);
     }
 
     private static <T> T callAnyNode(List<String> addresses, Function<String, CompletableFuture<T>> call)

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
-import io.fenceq.store.raft.client.SingleCall.Request;
+import io.fenceq.store.raft.client.AdminConnection.Request;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
@@ -38,6 +38,9 @@ public final class StoreAdmin {
     /** A paused node delays the search for a leader by this much. */
     private static final Duration LEADER_STATUS_TIMEOUT = Duration.ofSeconds(1);
 
+    /** A rejected request is repeated only briefly, in case it names a node that is still starting. */
+    private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(5);
+
     private static final String CLIENT_NAME = "admin";
 
     private final TransportSecurity security;
@@ -57,7 +60,7 @@ public final class StoreAdmin {
 
     /**
      * Adds and removes replicas in every group, through the current replica at {@code address}. An added node must be
-     * running, and it and the current replicas must have each other's addresses in their options.
+     * running, with a current replica in its options.
      */
     public void changeReplicas(String address, Set<String> addedNames, Set<String> removedNames, Duration timeout)
             throws IOException, InterruptedException {
@@ -105,7 +108,7 @@ public final class StoreAdmin {
                 timeout,
                 loop -> getFirstResult(
                         addresses,
-                        address -> SingleCall.sendRequest(loop, security, address, CLIENT_NAME, request)
+                        address -> AdminConnection.sendSingleRequest(loop, security, address, CLIENT_NAME, request)
                                 .thenCompose(status -> requireLeader(status, group))));
     }
 
@@ -117,7 +120,8 @@ public final class StoreAdmin {
         return retryUntilTimeout(
                 timeout,
                 loop -> getFirstResult(
-                        addresses, address -> SingleCall.sendRequest(loop, security, address, CLIENT_NAME, request)));
+                        addresses,
+                        address -> AdminConnection.sendSingleRequest(loop, security, address, CLIENT_NAME, request)));
     }
 
     private static CompletableFuture<String> requireLeader(NodeStatus status, int group) {
@@ -154,7 +158,7 @@ public final class StoreAdmin {
     private <T> T callNode(String address, Request<T> request, Duration timeout)
             throws IOException, InterruptedException {
         return retryUntilTimeout(
-                timeout, loop -> SingleCall.sendRequest(loop, security, address, CLIENT_NAME, request));
+                timeout, loop -> AdminConnection.sendSingleRequest(loop, security, address, CLIENT_NAME, request));
     }
 
     private static <T> T retryUntilTimeout(Duration timeout, Function<EventLoop, CompletableFuture<T>> attempt)
@@ -170,12 +174,15 @@ public final class StoreAdmin {
     static <T> T retryCall(Duration timeout, Supplier<CompletableFuture<T>> attempt)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long rejectionDeadlineNanos = System.nanoTime() + REJECTION_TIMEOUT.toNanos();
         String lastFailure = "the store did not answer";
         do {
             try {
                 return attempt.get().get(deadlineNanos - System.nanoTime(), NANOSECONDS);
             } catch (ExecutionException e) {
                 lastFailure = Throwables.getRootCause(e).getMessage();
+                if (Throwables.getRootCause(e) instanceof AdminConnection.RejectionException
+                        && System.nanoTime() - rejectionDeadlineNanos > 0) throw new IOException(lastFailure, e);
                 Thread.sleep(RETRY_DELAY_MILLIS);
             } catch (TimeoutException e) {
                 break;

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.consensus;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.HandshakeException;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -33,6 +36,7 @@ public final class ConsensusHost<R> implements AutoCloseable {
         RaftLibrary.loadLibrary();
     }
 
+    private final ConsensusOptions options;
     private final NodeIdentity identity;
     private final ExecutorService workers;
     private final List<RaftGroup<R>> groups = new CopyOnWriteArrayList<>();
@@ -64,6 +68,7 @@ public final class ConsensusHost<R> implements AutoCloseable {
             Consumer<Throwable> onFatalError,
             Tuning tuning)
             throws IOException {
+        this.options = options;
         this.onFatalError = onFatalError;
         this.identity = new NodeIdentity(options, tuning.disk());
         if (!identity.hasCluster() && stateMachines.stream().anyMatch(state -> state.getAppliedIndex() > 0)) {
@@ -92,8 +97,14 @@ public final class ConsensusHost<R> implements AutoCloseable {
         groups.forEach(RaftGroup::start);
     }
 
-    /** Creates a new cluster as soon as every peer is running and empty. Has no effect if any belongs to a cluster. */
+    /**
+     * Creates a new cluster as soon as every peer is running and empty. Has no effect if any belongs to a cluster.
+     *
+     * @throws IllegalArgumentException if one zone would hold a majority
+     */
     public void initializeCluster() {
+        String refusal = identity.getInitializationRefusal();
+        checkArgument(identity.hasCluster() || refusal == null, "the initialization is refused: %s", refusal);
         identity.requestInitialization();
     }
 
@@ -126,10 +137,18 @@ public final class ConsensusHost<R> implements AutoCloseable {
         return groups.get(group).getMembers();
     }
 
+    /** Returns the addresses of the replicas of all groups, sorted. A node that knows none returns those of its options. */
+    public List<String> getMemberAddresses() {
+        Set<String> addresses = new TreeSet<>();
+        groups.forEach(group -> addresses.addAll(group.getMemberAddresses().values()));
+        return List.copyOf(addresses.isEmpty() ? options.peers().values() : addresses);
+    }
+
     /**
      * Adds and removes replicas in every group, while the groups serve. Doing both at once moves a replica. An added node
-     * must be running, with the current replicas among its peers, and joins once it has caught up. A group refuses a
-     * change that would leave it without a majority of running, intact replicas.
+     * must be running, with a current replica among its peers, and joins once it has caught up. The future fails with an
+     * {@link IllegalArgumentException} if a group would lack a majority of running, intact replicas, or have one in a
+     * single zone.
      *
      * <p>May be called on any current replica. After a failure, repeating the call completes the remaining groups.
      */
@@ -138,8 +157,11 @@ public final class ConsensusHost<R> implements AutoCloseable {
                 .addAllAddedNames(addedNames)
                 .addAllRemovedNames(removedNames)
                 .build();
-        return CompletableFuture.allOf(
-                groups.stream().map(group -> group.changeMembers(request)).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(groups.stream()
+                .map(group -> group.changeMembers(request)
+                        .thenAccept(response ->
+                                checkArgument(response.getRefusal().isEmpty(), "%s", response.getRefusal())))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Takes over a connection of {@link Purpose#RAFT}. */

@@ -9,21 +9,24 @@ import java.util.Map;
  * The settings of one store process.
  *
  * @param directory holds the logs, votes and cluster identity; on the same file system as the state machines
- * @param peers the host:port of every replica by node name, this node included
+ * @param zone the failure domain of this node, or empty
+ * @param peers host:port by node name: this node, and all replicas of a new cluster or at least one of an existing one
  * @param clusterSettings opaque text that is fixed at initialization, such as the shard count; a node whose value or
  *     {@code groupCount} differs from its cluster's is refused
  */
 public record ConsensusOptions(
         Path directory,
         String nodeName,
+        String zone,
         Map<String, String> peers,
         int groupCount,
         String clusterSettings,
         TransportSecurity security) {
     public ConsensusOptions {
         peers = Map.copyOf(peers);
+        if (!zone.isEmpty()) NodeNames.checkName("zone", zone);
         peers.forEach((name, address) -> {
-            NodeNames.checkName(name);
+            NodeNames.checkName("node name", name);
             Addresses.parseAddress(address);
         });
         if (!peers.containsKey(nodeName)) {

@@ -13,7 +13,10 @@ final class ElectionPolicy {
 
     static final int HEARTBEAT_INTERVAL_MILLIS = 50;
 
-    /** A leader whose connection has closed, as after a kill, is replaced after this time. */
+    /**
+     * A leader whose connection has closed, as after a kill, is replaced after this time. So is one that has long stopped
+     * answering: a leader that can only send keeps up its heartbeats until it steps down.
+     */
     private static final int DISCONNECTED_LEADER_TIMEOUT_MILLIS = 2 * HEARTBEAT_INTERVAL_MILLIS;
 
     private static final int BACKOFF_STEP_MILLIS = 1_000;
@@ -24,16 +27,16 @@ final class ElectionPolicy {
     private static final long TIE_BREAK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
 
     private final String nodeName;
-    private final Predicate<String> isConnected;
+    private final Predicate<String> isAlive;
     private String expectedLeader = "";
     private long lastElectionTerm;
     private int unresolvedElectionCount;
     private String favoredCandidate = "";
     private long favoredSinceNanos = System.nanoTime() - TIE_BREAK_PERIOD_NANOS;
 
-    ElectionPolicy(String nodeName, Predicate<String> isConnected) {
+    ElectionPolicy(String nodeName, Predicate<String> isAlive) {
         this.nodeName = nodeName;
-        this.isConnected = isConnected;
+        this.isAlive = isAlive;
     }
 
     /** Records that {@code name}, which can be this node, acts as leader. */
@@ -60,7 +63,7 @@ final class ElectionPolicy {
     }
 
     synchronized int getTimeoutMillis() {
-        return expectedLeader.equals(nodeName) || isConnected.test(expectedLeader)
+        return expectedLeader.equals(nodeName) || isAlive.test(expectedLeader)
                 ? SILENT_LEADER_TIMEOUT_MILLIS + getBackoffMillis()
                 : DISCONNECTED_LEADER_TIMEOUT_MILLIS;
     }

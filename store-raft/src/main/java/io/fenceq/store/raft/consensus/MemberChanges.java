@@ -42,9 +42,13 @@ final class MemberChanges {
         newMembers.addAll(request.getAddedNamesList());
         request.getRemovedNamesList().forEach(newMembers::remove);
         String description = "Changing the replicas of group " + context.group() + " to " + newMembers;
+        if (!lastChange.isDone())
+            return CompletableFuture.failedFuture(new IOException("Another change of the replicas is running"));
         String refusal = findRefusal(oldMembers, newMembers);
         if (refusal != null) {
-            return CompletableFuture.failedFuture(new IOException(description + " is refused: " + refusal));
+            return CompletableFuture.completedFuture(ChangeMembersResponse.newBuilder()
+                    .setRefusal(description + " is refused: " + refusal)
+                    .build());
         }
         LOG.info("{}", description);
         CompletableFuture<ChangeMembersResponse> change = new CompletableFuture<>();
@@ -60,9 +64,7 @@ final class MemberChanges {
     }
 
     private @Nullable String findRefusal(Set<String> oldMembers, Set<String> newMembers) {
-        if (!lastChange.isDone()) {
-            return "another change is running";
-        }
+
         if (newMembers.size() == 1 && oldMembers.size() > 1) {
             // Restarted during that change, the library would take the remaining replica's whole log as committed.
             return "a group cannot shrink to a single replica";
@@ -74,13 +76,13 @@ final class MemberChanges {
                 healthyMembers.add(name);
             } else if (!oldMembers.contains(name)) {
                 if (peer == null || !peer.isResponsive()) {
-                    return "node " + name + " is not running, or does not have this node among its peers";
+                    return "node " + name + " is not running, or has no current replica in its --nodes";
                 }
                 healthyMembers.add(name); // It catches up before the change takes effect.
             }
         }
         return 2 * healthyMembers.size() > newMembers.size()
-                ? null
+                ? Zones.findRefusal(oldMembers, newMembers, network.getZones())
                 : "only " + healthyMembers + " are running and intact, which is not a majority";
     }
 

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus;
 
+import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.ClusterIdentity;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
@@ -9,12 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +42,7 @@ final class NodeIdentity {
     private final CompletableFuture<Long> clusterIdFuture = new CompletableFuture<>();
     private volatile NodeRecord record;
     private volatile boolean isInitializationRequested;
+    private volatile @Nullable String initializationRefusal;
 
     NodeIdentity(ConsensusOptions options, Disk disk) throws IOException {
         this.options = options;
@@ -88,6 +92,28 @@ final class NodeIdentity {
 
     List<String> getInitialMembers() {
         return record.getCluster().getInitialMembersList();
+    }
+
+    Map<String, String> getLearnedAddresses() {
+        return record.getLearnedAddressesMap();
+    }
+
+    /** Saves the addresses that the options lack, so that the node finds those members after a restart. */
+    synchronized void saveMemberAddresses(Map<String, String> addressByName) throws IOException {
+        Map<String, String> learned =
+                Maps.filterKeys(addressByName, name -> !options.peers().containsKey(name));
+        if (!getLearnedAddresses().entrySet().containsAll(learned.entrySet())) {
+            saveRecord(record.toBuilder()
+                    .clearLearnedAddresses()
+                    .putAllLearnedAddresses(learned)
+                    .build());
+        }
+    }
+
+    /** Returns why the nodes, as they last answered, cannot form a cluster, or null. */
+    @Nullable
+    String getInitializationRefusal() {
+        return initializationRefusal;
     }
 
     /** Returns whether the directory is a copy of the one that the last start used. */
@@ -141,6 +167,13 @@ final class NodeIdentity {
             }
         }
         List<String> members = proposedCluster.getInitialMembersList();
+        Map<String, String> zoneByName = new HashMap<>(Maps.transformValues(statusByPeer, StatusResponse::getZone));
+        zoneByName.put(options.nodeName(), options.zone());
+        initializationRefusal = Zones.findRefusal(members, zoneByName);
+        if (initializationRefusal != null) {
+            isInitializationRequested = false;
+            return;
+        }
         boolean isRequested = isInitializationRequested
                 || statusByPeer.values().stream().anyMatch(StatusResponse::getIsInitializationRequested);
         if (!isRequested

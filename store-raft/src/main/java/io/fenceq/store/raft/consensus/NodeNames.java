@@ -13,9 +13,9 @@ final class NodeNames {
 
     private NodeNames() {}
 
-    static void checkName(String name) {
+    static void checkName(String kind, String name) {
         if (!NAME_PATTERN.matcher(name).matches()) {
-            throw new IllegalArgumentException("node name must match " + NAME_PATTERN + ": " + name);
+            throw new IllegalArgumentException(kind + " must match " + NAME_PATTERN + ": " + name);
         }
     }
 

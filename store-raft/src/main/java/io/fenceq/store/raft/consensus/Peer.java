@@ -22,17 +22,20 @@ final class Peer implements ConnectionListener {
     private static final int MAX_SILENT_TICKS = 3_000 / RaftGroup.TICK_MILLIS;
 
     private static final int MAX_RESPONSIVE_SILENT_TICKS = 500 / RaftGroup.TICK_MILLIS;
+    private static final int MAX_ALIVE_SILENT_TICKS =
+            ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS / RaftGroup.TICK_MILLIS;
     private static final int MAX_PENDING_REQUESTS = 4_096;
 
     private final PeerNetwork network;
     private final String name;
     private final Map<Long, Consumer<Message>> callbacksByRequestId = new HashMap<>();
-    private String address;
+    private volatile String address;
+    private @Nullable String zone;
     private @Nullable Connection connection;
     private volatile boolean isConnected;
     private @Nullable String closeReason;
     private long nextRequestId;
-    private int silentTicks;
+    private volatile int silentTicks;
 
     private long incarnation;
     private Position progress = Positions.ZERO;
@@ -52,9 +55,24 @@ final class Peer implements ConnectionListener {
         this.address = address;
     }
 
-    /** The only method that may be called outside the event loop. */
-    boolean isConnected() {
-        return isConnected;
+    /** May be called on any thread. */
+    String getAddress() {
+        return address;
+    }
+
+    /** Returns null until the peer has answered. */
+    @Nullable
+    String getZone() {
+        return zone;
+    }
+
+    void setZone(String zone) {
+        this.zone = zone;
+    }
+
+    /** Returns false once the connection has closed, or no answer has come for an election timeout. May be called on any thread. */
+    boolean isAlive() {
+        return isConnected && silentTicks < MAX_ALIVE_SILENT_TICKS;
     }
 
     /** Returns whether the peer has answered within the last few ticks. */
@@ -90,8 +108,11 @@ final class Peer implements ConnectionListener {
         if (connection == null) {
             silentTicks = 0;
             connection = network.connect(address, this);
-        } else if (++silentTicks > MAX_SILENT_TICKS) {
+        } else if (silentTicks >= MAX_SILENT_TICKS) {
             connection.close();
+        } else {
+            int tickCount = silentTicks;
+            silentTicks = tickCount + 1;
         }
     }
 

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
@@ -15,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ final class PeerNetwork implements ConnectionListener {
         this.context = context;
         this.progressSupplier = progressSupplier;
         this.handler = handler;
+        context.identity().getLearnedAddresses().forEach(this::learnAddress);
         context.options().peers().forEach((name, address) -> peersByName.put(name, new Peer(this, name, address)));
         peersByName.remove(context.getNodeName());
     }
@@ -146,10 +149,41 @@ final class PeerNetwork implements ConnectionListener {
         handler.handleRequest(sender, request.message(), responder);
     }
 
+    /** Returns the known addresses among {@code names}. May be called on any thread. */
+    Map<String, String> getAddresses(Collection<String> names) {
+        Map<String, String> addressByName = new TreeMap<>();
+        for (String name : names) {
+            Peer peer = findPeer(name);
+            String address =
+                    peer != null ? peer.getAddress() : context.options().peers().get(name);
+            if (address != null) addressByName.put(name, address);
+        }
+        return addressByName;
+    }
+
+    /** Returns this node's zone, and the last one that each peer has reported. */
+    Map<String, String> getZones() {
+        Map<String, String> zoneByName =
+                new HashMap<>(Map.of(context.getNodeName(), context.options().zone()));
+        for (Peer peer : getPeers()) {
+            String zone = peer.getZone();
+            if (zone != null) zoneByName.put(peer.getName(), zone);
+        }
+        return zoneByName;
+    }
+
+    /** Adds the members that only the sender of {@code status} knows. */
+    void recordStatus(Peer sender, StatusResponse status) {
+        sender.setZone(status.getZone());
+        status.getMemberAddressesMap().forEach((name, address) -> {
+            if (findPeer(name) == null) learnAddress(name, address);
+        });
+    }
+
     /** A configured address takes precedence over the one that a peer announces. */
     private void learnAddress(String name, String address) {
         if (!context.options().peers().containsKey(name) && peersByName.size() < MAX_PEER_COUNT) {
-            NodeNames.checkName(name);
+            NodeNames.checkName("node name", name);
             Addresses.parseAddress(address);
             peersByName
                     .computeIfAbsent(name, key -> new Peer(this, name, address))

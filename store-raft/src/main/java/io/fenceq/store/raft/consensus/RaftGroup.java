@@ -16,6 +16,7 @@ import io.fenceq.transport.TransportServer.Assignment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -73,6 +74,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             recovery.onTick(network);
             Running current = running;
             if (current != null) {
+                if (context.group() == 0) context.identity().saveMemberAddresses(getMemberAddresses());
                 current.maintenance().onTick();
                 current.memberChanges().onTick();
             }
@@ -101,7 +103,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private void handleRequest(Peer sender, Message request, Consumer<Message> responder) {
         Running current = running;
         if (request instanceof StatusRequest) {
-            responder.accept(recovery.createStatusFor(sender));
+            responder.accept(recovery.createStatusFor(sender, network));
         } else if (current == null || isHalted) {
             responder.accept(Envelope.createError("Node " + context.getNodeName() + " is not running"));
         } else if (request instanceof OpenCheckpointRequest) {
@@ -195,6 +197,11 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return current == null
                 ? List.of()
                 : current.node().getStorage().createStatus().getMembersList();
+    }
+
+    /** Returns the addresses of the members in this replica's log, and during a change also those of the old ones. */
+    Map<String, String> getMemberAddresses() {
+        return network.getAddresses(recovery.getAllMembers());
     }
 
     /** Has the group's leader carry out {@code request}. */

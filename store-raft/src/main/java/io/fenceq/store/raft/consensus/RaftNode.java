@@ -41,7 +41,7 @@ final class RaftNode {
         this.network = network;
         this.electionPolicy = new ElectionPolicy(context.getNodeName(), name -> {
             Peer peer = network.findPeer(name);
-            return peer != null && peer.isConnected();
+            return peer != null && peer.isAlive();
         });
         // The library keeps static registries by group ID. Requests are routed by connection, so the ID can be local.
         String groupId = "group" + context.group() + "-" + INSTANCE_COUNT.incrementAndGet();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.ImmutableSet;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
@@ -125,9 +126,22 @@ final class Recovery implements Closeable {
         return peer.isResponsive() && status != null && status.getGroup().getCondition() == Condition.INTACT;
     }
 
-    StatusResponse createStatusFor(Peer requester) {
+    /** Returns the members of the last configuration, and during a change also the old ones. May be called on any thread. */
+    Set<String> getAllMembers() {
+        GroupStorage current = storage;
+        if (current == null) return Set.of();
+        GroupStatus.Builder status = current.createStatus();
+        return ImmutableSet.<String>builder()
+                .addAll(status.getMembersList())
+                .addAll(status.getOldMembersList())
+                .build();
+    }
+
+    StatusResponse createStatusFor(Peer requester, PeerNetwork network) {
         return context.identity()
                 .createStatus()
+                .setZone(context.options().zone())
+                .putAllMemberAddresses(network.getAddresses(getAllMembers()))
                 .setGroup(createOwnStatus().setWitnessedProgress(requester.getEarlierProgress()))
                 .build();
     }
@@ -175,6 +189,7 @@ final class Recovery implements Closeable {
                     polledPeers.remove(peer.getName());
                     if (response instanceof StatusResponse status && isSecondRoundRequest == isSecondRound) {
                         statusByPeer.put(peer.getName(), status);
+                        network.recordStatus(peer, status);
                         advance(network);
                     } else {
                         statusByPeer.remove(peer.getName());

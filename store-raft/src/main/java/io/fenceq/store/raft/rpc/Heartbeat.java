@@ -10,7 +10,7 @@ import io.netty.buffer.ByteBuf;
  * @param viewDigest the digest of that view's members; see {@link Members#computeDigest}
  * @param isViewOutdated whether the sender missed an update, and cannot apply further deltas
  */
-public record Heartbeat(Member member, long viewVersion, long viewDigest, boolean isViewOutdated) {
+public record Heartbeat(Member member, long viewVersion, long viewDigest, int viewMemberCount, boolean isViewOutdated) {
     /** A member is removed after this long without a heartbeat, times {@code MembershipView.getHeartbeatFactor}. */
     public static final long SILENCE_TIMEOUT_MILLIS = 1_200;
 
@@ -18,10 +18,12 @@ public record Heartbeat(Member member, long viewVersion, long viewDigest, boolea
         return Members.writeMember(output, member)
                 .writeLong(viewVersion)
                 .writeLong(viewDigest)
+                .writeInt(viewMemberCount)
                 .writeBoolean(isViewOutdated);
     }
 
     public static Heartbeat decode(ByteBuf input) {
-        return new Heartbeat(Members.readMember(input), input.readLong(), input.readLong(), input.readBoolean());
+        return new Heartbeat(
+                Members.readMember(input), input.readLong(), input.readLong(), input.readInt(), input.readBoolean());
     }
 }

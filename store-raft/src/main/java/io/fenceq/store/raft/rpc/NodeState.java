@@ -7,7 +7,7 @@ import java.util.List;
  * What a client needs to route requests.
  *
  * @param leaderTermByGroup for each group, the term in which the node leads it, or {@link #NOT_LEADER}
- * @param replicaAddresses host:port of every node that this node is configured with
+ * @param replicaAddresses host:port of every replica that this node knows of
  */
 public record NodeState(List<Long> leaderTermByGroup, boolean isSpaceLow, List<String> replicaAddresses) {
     public static final long NOT_LEADER = 0;

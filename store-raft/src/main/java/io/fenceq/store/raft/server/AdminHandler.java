@@ -139,8 +139,11 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                 connection.send(frame);
             } else {
                 Throwable cause = Throwables.getRootCause(failure);
-                connection.send(Messages.encodeRetry(
-                        requestId, cause.getMessage() != null ? cause.getMessage() : cause.toString()));
+                String reason = cause.getMessage() != null ? cause.getMessage() : cause.toString();
+                connection.send(
+                        cause instanceof IllegalArgumentException
+                                ? Messages.encodeRejection(requestId, reason)
+                                : Messages.encodeRetry(requestId, reason));
             }
         });
     }

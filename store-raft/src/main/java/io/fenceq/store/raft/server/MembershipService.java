@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.server;
 
+import com.google.common.collect.Sets;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.raft.rpc.Heartbeat;
@@ -27,6 +28,9 @@ final class MembershipService {
     /** A longer gap between two events means that this process was paused, not its members. */
     static final long PAUSE_THRESHOLD_MILLIS = 400;
 
+    /** The grace period of a new leader that saw every missing member disconnect. It exceeds a heartbeat interval. */
+    static final long SHORT_GRACE_MILLIS = 250;
+
     static final int MAX_MEMBERS = 10_000;
 
     /** Changes wait for the next delta so that deltas stay below this rate. Otherwise n joins cost n^2 / 2 messages. */
@@ -39,6 +43,8 @@ final class MembershipService {
 
     /** One client connection. */
     interface Subscriber {
+        String getClientName();
+
         void sendViewUpdate(ViewUpdate update);
 
         /** Confirms the heartbeat {@code requestId} and all earlier ones. */
@@ -56,6 +62,9 @@ final class MembershipService {
     /** Those that have received the published view, and receive every delta. */
     private final Set<Subscriber> subscribers = new HashSet<>();
 
+    /** When each client closed its connection to this node, unless it has reconnected. Followers record this too. */
+    private final Map<String, Long> disconnectMillisByName = new HashMap<>();
+
     private long term = NodeState.NOT_LEADER;
     private long digest;
     private long publishedVersion;
@@ -66,10 +75,12 @@ final class MembershipService {
     private long previousViewVersion;
 
     private long previousViewDigest;
+    private int previousMemberCount;
 
     /** Until this time, after an election or a pause, a missing or disconnected member may still be alive. */
     private long graceEndMillis;
 
+    private long pauseGraceEndMillis = Long.MIN_VALUE;
     private long lastEventMillis;
     private long nextPublishMillis;
     private long termStartMillis;
@@ -111,12 +122,19 @@ final class MembershipService {
         if (heartbeat.viewVersion() > previousViewVersion) {
             previousViewVersion = heartbeat.viewVersion();
             previousViewDigest = heartbeat.viewDigest();
+            previousMemberCount = heartbeat.viewMemberCount();
         }
         pendingHeartbeats.put(subscriber, new PendingHeartbeat(requestId, heartbeat));
     }
 
+    void handleConnect(String clientName) {
+        disconnectMillisByName.remove(clientName);
+    }
+
     void handleDisconnect(Subscriber subscriber, long nowMillis) {
         detectPause(nowMillis);
+        if (nowMillis >= pauseGraceEndMillis && disconnectMillisByName.size() < MAX_MEMBERS)
+            disconnectMillisByName.put(subscriber.getClientName(), nowMillis);
         subscribers.remove(subscriber);
         pendingHeartbeats.remove(subscriber);
         // Clients close their connections to a paused node. Such a member reconnects, or expires by silence.
@@ -128,6 +146,7 @@ final class MembershipService {
 
     void expireMembers(long nowMillis) {
         detectPause(nowMillis);
+        disconnectMillisByName.values().removeIf(millis -> nowMillis - millis > Heartbeat.SILENCE_TIMEOUT_MILLIS);
         if (nowMillis < graceEndMillis || !hasPublishedInTerm) return;
         long timeoutMillis = getSilenceTimeoutMillis();
         for (Registration registration : List.copyOf(registrationByName.values())) {
@@ -144,7 +163,8 @@ final class MembershipService {
         detectPause(nowMillis);
         if (!hasPublishedInTerm) {
             boolean isPreviousViewRestored = previousViewVersion != 0 && previousViewDigest == digest;
-            if (nowMillis < graceEndMillis && !isPreviousViewRestored) return;
+            if (nowMillis < graceEndMillis && !isPreviousViewRestored && !haveMissingMembersDisconnected(nowMillis))
+                return;
             graceEndMillis = nowMillis;
             LOG.info("Serving the membership in term {} with {} brokers", term, registrationByName.size());
         }
@@ -155,6 +175,15 @@ final class MembershipService {
         }
         pendingHeartbeats.forEach(this::confirmHeartbeat);
         pendingHeartbeats.clear();
+    }
+
+    /** A broker that died together with the old leader has closed its connection to this node too. */
+    private boolean haveMissingMembersDisconnected(long nowMillis) {
+        if (previousViewVersion == 0 || nowMillis < Math.max(termStartMillis + SHORT_GRACE_MILLIS, pauseGraceEndMillis))
+            return false;
+        int disconnectedCount = Sets.difference(disconnectMillisByName.keySet(), registrationByName.keySet())
+                .size();
+        return disconnectedCount > 0 && registrationByName.size() + disconnectedCount >= previousMemberCount;
     }
 
     private void publishView() {
@@ -206,6 +235,7 @@ final class MembershipService {
     private void detectPause(long nowMillis) {
         if (nowMillis - lastEventMillis > PAUSE_THRESHOLD_MILLIS) {
             graceEndMillis = nowMillis + getSilenceTimeoutMillis();
+            pauseGraceEndMillis = graceEndMillis;
         }
         lastEventMillis = nowMillis;
     }

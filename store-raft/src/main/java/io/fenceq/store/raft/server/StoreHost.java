@@ -26,7 +26,7 @@ public interface StoreHost {
 
     ReplicaSet getReplicaSet();
 
-    /** Returns host:port of every configured node, which includes nodes that are about to be added or were removed. */
+    /** Returns host:port of every replica, as far as this node knows them. */
     List<String> getReplicaAddresses();
 
     List<String> getReplicaNames();

@@ -127,6 +127,11 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
 
     private record RemoteSubscriber(Connection connection) implements MembershipService.Subscriber {
         @Override
+        public String getClientName() {
+            return connection.getPeer().nodeName();
+        }
+
+        @Override
         public void sendViewUpdate(ViewUpdate update) {
             connection.send(update.encode(Messages.startFrame(Messages.VIEW_UPDATE, Messages.NO_REQUEST_ID)));
         }
@@ -141,6 +146,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         @Override
         public void onOpen(Connection connection) {
             connections.add(connection);
+            membership.handleConnect(connection.getPeer().nodeName());
             sendState(connection);
         }
 
@@ -160,6 +166,8 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         @Override
         public void onClose(Connection connection, String reason) {
             connections.remove(connection);
+            // Tools, and brokers during discovery, connect without a cluster ID and send no heartbeats.
+            if (connection.getPeer().clusterId() == Handshake.UNKNOWN_CLUSTER_ID) return;
             membership.handleDisconnect(new RemoteSubscriber(connection), getNowMillis());
             schedulePublish();
         }

@@ -64,13 +64,44 @@ final class InitializationTest {
         }
         assertRefused(
                 "belongs to node a",
-                new ConsensusOptions(consensusDirectory, "b", peers, 1, "settings", TransportSecurity.PLAINTEXT));
+                new ConsensusOptions(consensusDirectory, "b", "", peers, 1, "settings", TransportSecurity.PLAINTEXT));
         assertRefused(
                 "groupCount 2",
-                new ConsensusOptions(consensusDirectory, "a", peers, 2, "settings", TransportSecurity.PLAINTEXT));
+                new ConsensusOptions(consensusDirectory, "a", "", peers, 2, "settings", TransportSecurity.PLAINTEXT));
         assertRefused(
                 "\"other\"",
-                new ConsensusOptions(consensusDirectory, "a", peers, 1, "other", TransportSecurity.PLAINTEXT));
+                new ConsensusOptions(consensusDirectory, "a", "", peers, 1, "other", TransportSecurity.PLAINTEXT));
+    }
+
+    @Test
+    void refusesAMajorityInOneZoneAndAMissingZone() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            cluster.zoneByName.putAll(Map.of("a", "east", "b", "west"));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            waitUntilInitializationIsRefused(cluster, "nodes [c] have no --zone");
+
+            cluster.crashReplica("c");
+            cluster.zoneByName.put("c", "west");
+            cluster.startReplica("c");
+            waitUntilInitializationIsRefused(cluster, "zone west would hold [b, c]");
+            assertEquals(0, cluster.getReplica("a").host.getClusterId());
+
+            cluster.crashReplica("c");
+            cluster.zoneByName.put("c", "north");
+            cluster.startReplica("c").host.initializeCluster();
+            cluster.assertNothingLost();
+        }
+    }
+
+    private static void waitUntilInitializationIsRefused(TestCluster cluster, String reason) {
+        TestCluster.waitUntil(reason, () -> {
+            try {
+                cluster.getReplica("b").host.initializeCluster();
+                return false;
+            } catch (IllegalArgumentException e) {
+                return e.getMessage().contains(reason);
+            }
+        });
     }
 
     @Test

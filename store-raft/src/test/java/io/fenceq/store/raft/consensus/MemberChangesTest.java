@@ -3,8 +3,13 @@ package io.fenceq.store.raft.consensus;
 import static io.fenceq.store.raft.consensus.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.google.common.collect.Sets;
+import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -78,6 +83,65 @@ final class MemberChangesTest {
             cluster.assertNothingLost();
             cluster.crashReplica("a");
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void findsAddedReplicasThatNoOptionsListAfterAllRestart() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.limitPeers("c", TestCluster.NAMES);
+            for (String name : List.of("d", "e")) {
+                cluster.assignAddress(name);
+                cluster.limitPeers(name, List.of("a"));
+                cluster.startReplica(name);
+            }
+            changeMembers(cluster.getReplica("c"), Set.of("d", "e"), Set.of("a", "b"));
+            cluster.crashReplica("a");
+            cluster.crashReplica("b");
+            cluster.assertNothingLost();
+            // Each replica saves the addresses at its next tick.
+            for (String name : List.of("d", "e")) {
+                waitUntil(
+                        name + " has saved the addresses",
+                        () -> readLearnedNames(cluster, name)
+                                .containsAll(Sets.difference(Set.of("c", "d", "e"), Set.of(name))));
+            }
+            List.of("c", "d", "e").forEach(cluster::crashReplica);
+            cluster.startReplica("d");
+            cluster.startReplica("e");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void refusesAMajorityInOneZoneUnlessThePlacementImproves() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.zoneByName.putAll(Map.of("a", "east", "b", "east", "c", "east", "d", "west", "e", "north"));
+            for (String name : TestCluster.NAMES) {
+                cluster.stopReplica(name);
+                cluster.startReplica(name);
+            }
+            for (String name : List.of("d", "e")) {
+                cluster.assignAddress(name);
+                cluster.startReplica(name);
+            }
+            TestReplica replica = cluster.getReplica("a");
+            changeMembers(replica, Set.of("d"), Set.of("b"));
+            changeMembers(replica, Set.of("e"), Set.of("c"));
+            waitUntilRefused("zone east would hold [a, b]", replica, Set.of("b"), Set.of("e"));
+            cluster.crashReplica("b");
+            cluster.crashReplica("c");
+            cluster.assertNothingLost();
+        }
+    }
+
+    private static Set<String> readLearnedNames(TestCluster cluster, String name) {
+        try {
+            return Disk.readRecord(cluster.getConsensusDirectory(name).resolve("node"), NodeRecord.parser())
+                    .getLearnedAddressesMap()
+                    .keySet();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
@@ -39,6 +40,10 @@ final class TestCluster implements AutoCloseable {
     /** Longer than an election after a silent leader. */
     private static final Duration OBSERVATION_TIME = Duration.ofMillis(1_500);
 
+    /** Applies to the replicas that start from now on. */
+    final Map<String, String> zoneByName = new TreeMap<>();
+
+    private final Map<String, Map<String, String>> peersByName = new TreeMap<>();
     private final Path directory;
     private final int groupCount;
     private final Map<String, String> addressByName = new TreeMap<>();
@@ -80,6 +85,11 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** From now on {@code name} starts with only itself and {@code peerNames} in its options. */
+    void limitPeers(String name, List<String> peerNames) {
+        peersByName.put(name, Maps.filterKeys(addressByName, peer -> peer.equals(name) || peerNames.contains(peer)));
+    }
+
     Path getDataDirectory(String name) {
         return directory.resolve(name);
     }
@@ -94,7 +104,13 @@ final class TestCluster implements AutoCloseable {
 
     TestReplica startReplica(String name, IoAction beforeSync) throws IOException {
         ConsensusOptions options = new ConsensusOptions(
-                getConsensusDirectory(name), name, addressByName, groupCount, "settings", TransportSecurity.PLAINTEXT);
+                getConsensusDirectory(name),
+                name,
+                zoneByName.getOrDefault(name, ""),
+                peersByName.getOrDefault(name, addressByName),
+                groupCount,
+                "settings",
+                TransportSecurity.PLAINTEXT);
         TestReplica replica = new TestReplica(options, getDataDirectory(name).resolve("state"), beforeSync);
         replicasByName.put(name, replica);
         return replica;

@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipServiceTest {
     private static final long HEARTBEAT_INTERVAL_MILLIS = 200;
@@ -45,15 +47,31 @@ class MembershipServiceTest {
 
         service = new MembershipService();
         service.setLeaderTerm(2, nowMillis);
-        service.handleHeartbeat(first, 1, new Heartbeat(first.member, previousVersion, digest, false), nowMillis);
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, previousVersion, digest, 2, false), nowMillis);
         service.publishChanges(nowMillis);
         assertEquals(List.of(), first.updates);
 
-        service.handleHeartbeat(second, 1, new Heartbeat(second.member, previousVersion, digest, false), nowMillis);
+        service.handleHeartbeat(second, 1, new Heartbeat(second.member, previousVersion, digest, 2, false), nowMillis);
         service.publishChanges(nowMillis);
         ViewUpdate update = first.getLastUpdate();
         assertEquals(new ViewUpdate(update.version(), digest, List.of(), List.of()), update);
         assertTrue(update.version() > previousVersion);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false, true", "2, true, false", "3, false, false"})
+    void newLeaderShortensTheGracePeriodOnlyIfEveryMissingMemberHasDisconnected(
+            int previousMemberCount, boolean hasReconnected, boolean isViewExpected) {
+        advanceTime(2 * SILENCE_TIMEOUT_MILLIS);
+        service.handleDisconnect(second, nowMillis);
+        if (hasReconnected) service.handleConnect("second");
+        service.setLeaderTerm(2, nowMillis);
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, previousMemberCount, false), nowMillis);
+        advanceTime(MembershipService.SHORT_GRACE_MILLIS - MembershipService.TICK_MILLIS);
+        assertEquals(List.of(), first.updates);
+
+        advanceTime(MembershipService.TICK_MILLIS);
+        assertEquals(isViewExpected, !first.updates.isEmpty());
     }
 
     @Test
@@ -166,7 +184,7 @@ class MembershipServiceTest {
     void sendsTheWholeViewToASubscriberThatMissedADelta() {
         startWithMembers(first, second);
         first.updates.clear();
-        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, true), nowMillis);
+        service.handleHeartbeat(first, 1, new Heartbeat(first.member, 1, 99, 2, true), nowMillis);
         service.publishChanges(nowMillis);
         assertEquals(ViewUpdate.EMPTY_DIGEST, first.getLastUpdate().baseDigest());
         assertEquals(2, first.getLastUpdate().updatedMembers().size());
@@ -193,7 +211,8 @@ class MembershipServiceTest {
     }
 
     private void sendHeartbeat(Broker broker) {
-        service.handleHeartbeat(broker, 1, new Heartbeat(broker.member, 0, ViewUpdate.EMPTY_DIGEST, false), nowMillis);
+        service.handleHeartbeat(
+                broker, 1, new Heartbeat(broker.member, 0, ViewUpdate.EMPTY_DIGEST, 0, false), nowMillis);
     }
 
     private static final class Broker implements MembershipService.Subscriber {
@@ -207,6 +226,11 @@ class MembershipServiceTest {
 
         ViewUpdate getLastUpdate() {
             return updates.get(updates.size() - 1);
+        }
+
+        @Override
+        public String getClientName() {
+            return member.name();
         }
 
         @Override

@@ -1,9 +1,10 @@
 # Backlogs
 
 Every timing here is an indication from a busy, shared machine (load average 12 to 90 on 32 cores), one run each, with
-`bin/benchmark backlog`: 3 brokers with 2 GiB of heap, and all servers on 8 cores that other work also used.
+`bin/benchmark backlog` and 3 brokers. [The manual](../docs/backlogs.md) has the figures of a quiet machine. The first two sections
+describe release 0.1.0, with 2 GiB of heap per broker and all servers on 8 cores that other work also used.
 
-## Time and memory
+## Time and memory in 0.1.0
 
 48 queues and up to 5 million ordering keys. Three replicas of the largest run would not fit the disk, so most runs have
 one replica, with 1 GiB of heap. Memory is the proportional set size after the drain. With one replica the brokers' heaps
@@ -28,7 +29,7 @@ and its last 42 million tasks were enqueued without the first version of the thr
 | 1 million blocked keys in one queue, each with a successor | 26 ms against 68. Takeover 1.51 s. A retry by filter repaired about 6,700 tasks/s. |
 | 1 million tasks with a retention of 10 s | The rows took 135 MiB after the drain and 19 MiB two minutes later. The log stayed at 609 MiB. |
 
-## The cost of a drain
+## The cost of a drain in 0.1.0
 
 The first drain ran at 21,000 tasks/s from 10 million tasks, and at 26,000 from 3 million, two per key. A profile of the
 latter put 3.1 cores in the store leader's read threads: about 60 µs per task in Gets (task, body, key and successor rows)
@@ -44,9 +45,77 @@ Together they gave 28,000 tasks/s on the same 3 million, with the 8 cores satura
 the earlier profile had not met, and 0.85 in the three replicas' writers. So the gain is not established, and the target of
 90,000/s is not met on this machine. The Gets cost about 70 µs per task.
 
+## A drain without task rows
+
+With 20 million tasks on 5 million keys and one replica, 0.1.0 drained 24,600 tasks/s, and the store's read threads used 119 µs
+per task. Half of that went to filters. A standalone test of RocksDB (16 million random rows of 100 bytes, read while it was written,
+on a machine where cache misses are slow) showed how far options alone could go:
+
+| µs of CPU | Get of a row | MultiGet of 16, per row | Missing Get |
+|---|---|---|---|
+| Partitioned filters and indexes in the cache, as in 0.1.0 | 27.1 | 27.1 | 12.9 |
+| The same, with huge pages for `malloc` | 26.1 | 25.6 | 13.2 |
+| Whole filters and indexes in the cache, with huge pages | 17.6 | 15.5 | 5.9 |
+| Whole filters and indexes outside the cache, and no caching of data blocks | 13.6 | 12.2 | 5.4 |
+| The same, with huge pages, a hash index in data blocks and interpolation search | 15.9 | 15.4 | 4.7 |
+
+So batching gains nothing, and no option makes a random read cheap. Task rows cannot have whole filters either: they share their
+table with every retained task key. The reads had to go.
+
+| Change | Reads that it removes |
+|---|---|
+| The ready and successor entries of a task without a history carry a copy of its record (`RecordCopies`) | The task's row at its lease, and the successor's row at a completion |
+| One scan reads the bodies of up to 128 ready tasks (`BodyReadAhead`) | The body |
+| Ordering key rows have whole filters | None; the remaining Get cost 12.9 µs instead of 17.3 during the fill |
+
+| 20 million tasks, µs per drained task | Tasks/s | Reads | Writer | Flush | Compaction | Broker core | Rows when full (MiB) |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 24,600 | 118.6 | 9.2 | 2.5 | 9.5 | 27.0 | 5,844 |
+| The three changes | 87,300 | 34.2 | 9.0 | 2.7 | 15.6 | 16.9 | 5,996 |
+
+The first two changes were not measured apart, because the scan needs the copies. Both runs drained for 60 s, so the second went
+3.5 times as far, and met more compactions. The writes are unchanged: five puts to enqueue a successor, and four puts and four deletes
+to drain it. They now cost about 25 µs per task on each replica, and are the largest part.
+
+The copies made successors larger, so the key's row first kept only one. A scan for the next ones then cost about 85 µs, and half of
+the read threads' time. The row now keeps all successors while there are at most four. A deeper key keeps one, or what remains of the
+last page of eight.
+
+A copy is safe only if it changes with its record. A task can go from ready to leased to ready within one commit, which 0.1.0 writes
+without touching the ready entry; hence row format 2. A restore and a recovery raise attempts, so they remove the copies. The simulation
+compares every copy with its record after every commit.
+
 | Not built | Why |
 |---|---|
-| Reading bodies by one scan per page | It saves one Get of four, and only where ready tasks are adjacent. |
-| Small bodies inside the task's row | The row is rewritten at each attempt, so the body would cross the log again. |
-| Task rows keyed by task ID, with a separate row per task key | Drains would read sequentially, but every enqueue would write one more row. |
-| Reads from followers | It spreads the reads over machines, and is the next step for a cluster with a machine per replica. |
+| Appending a backlog to a log in ID order, and ordering it by key only near the front | It would cost three puts, one delete and no Get per task. But an operator could not list or cancel a key's successors during a backlog, and the counts of waiting and ready tasks would be unknown. |
+| Promoting a successor without writing its row | It saves one put of nine, but every reader of a task row would have to consult the key's row. |
+| Dropping the index of waiting tasks | It saves the two cheapest mutations, and listing waiting tasks would scan all bodies. |
+| Reads from followers | Reads are now a quarter of the three replicas' work. |
+| Memory-mapped table files | Not measured. They would count as the replica's resident memory. |
+
+## What only 100 million tasks showed
+
+| Finding | Change |
+|---|---|
+| The drain stopped after 1,536 tasks. Bodies and indexes had whole filters in the cache, too. RocksDB had merged level-0 files into one with a filter of 25 MB, which it does not pin and which exceeded a cache shard of 6 MB. Its log shows that file; that every Get read the filter again is inferred. | Those tables have partitioned filters again. The whole filters of ordering keys are outside the cache, and omitted in the last level. |
+| One thread merged level 0 of the scanned tables at 1.5 million rows/s, which is too slow for 450,000 new rows/s. The base level grew to 5 GB, each merge took longer, and writes were delayed 17 times. | Three subcompactions and six background jobs. The next fill's last log file had no delay, and compaction fell from 14.3 to 11.0 µs per task. |
+| The replica reached 3,993 MiB. `System.trim_native_heap` returned 948 MiB: glibc keeps each thread's peak, and memtables and cached blocks, which shared one limit, peak in different threads. | Separate, smaller limits: 384 MiB of memtables and 256 MiB of cache. The peak was 3,560 MiB. Periodic trimming would lock the allocator under readers. |
+
+## A takeover during a drain
+
+A new owner scanned the ready index from the ack watermark, which moves only when someone asks for it, and so passed every tombstone of the
+drain. The partition's row now holds a lower bound of its ready tasks. This was found by reading the code, and its gain was not measured.
+The first version computed the bound from an index that a hand-over had already discarded; the simulation's check of the bound failed on 5
+of 600 seeds. The scan of leases still starts at the beginning of its table, but does not delay hand-outs.
+
+## A nearly full disk
+
+One replica ran on a 3 GiB tmpfs, and a producer enqueued 16 B tasks until it was refused.
+
+| Reserve | Outcome |
+|---|---|
+| 0.1.0: a tenth of the disk, at most 2 GiB | Compactions moved the free space by 400 MiB and more between checks. At 7.1 million tasks a flush found the disk full, and the replica stopped. No task could be drained. |
+| That, plus the size of the rows up to 4 GiB, plus a tenth of the rows | Refused at 3.7 million tasks. The drain needed 1.2 GiB beyond the full backlog and left 274 MiB free at the lowest. All tasks completed, and enqueues were accepted again. |
+
+A drain grows the rows before it shrinks them: by 2.7 GiB in the first quarter of 20 million tasks, and by 1.8 GiB in the first 1.5 million of
+100 million.

@@ -135,11 +135,13 @@ final class ClientServer {
                     .tlsProvider(new ClientTls(security))
                     .childChannelPipelineCustomizer(pipeline -> {
                         callGate.observeConnection(pipeline);
+                        FlushDeferral.install(pipeline);
                         ClientTls.installInterceptors(pipeline, budgets);
                     });
         }
         return Server.builder().http(address).childChannelPipelineCustomizer(pipeline -> {
             callGate.observeConnection(pipeline);
+            FlushDeferral.install(pipeline);
             Http1Interceptor.install(pipeline);
             Http2Interceptor.install(pipeline, budgets);
         });

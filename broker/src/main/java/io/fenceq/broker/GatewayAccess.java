@@ -60,11 +60,11 @@ final class GatewayAccess {
      */
     CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
         Principal principal = accessControl.getPrincipal(context);
-        UnaryCall call = new UnaryCall(getGatewayLoop(context), principal);
+        Channel channel = requireNonNull(context.log().partial().channel());
+        UnaryCall call = new UnaryCall(getGatewayLoop(context), channel, principal);
         call.loop.runInRole(() -> call.submitToGateway(request));
 
         // Armeria ends the requests of a closed HTTP/1 connection a second late, in which they could lease tasks.
-        Channel channel = requireNonNull(context.log().partial().channel());
         ChannelFutureListener onClose = closed -> call.cancelIfPending();
         channel.closeFuture().addListener(onClose);
         var unused = context.log().whenComplete().thenRun(() -> {
@@ -77,13 +77,15 @@ final class GatewayAccess {
     private final class UnaryCall {
         final RoleLoop<Gateway> loop;
         final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final Channel channel;
         private final Principal principal;
         private boolean isEnded;
 
         /** Null until the call is submitted. */
         private @Nullable Runnable cancellation;
 
-        UnaryCall(RoleLoop<Gateway> loop, Principal principal) {
+        UnaryCall(RoleLoop<Gateway> loop, Channel channel, Principal principal) {
+            this.channel = channel;
             this.principal = principal;
             this.loop = loop;
         }
@@ -105,7 +107,10 @@ final class GatewayAccess {
                     ? result
                     : Response.newBuilder().setProblem(revocation).build();
             // The future's callbacks may submit further calls, which must not run inside the gateway.
-            loop.getEventLoop().execute(() -> response.complete(checkedResult));
+            loop.getEventLoop().execute(() -> {
+                FlushDeferral.deferFlushes(channel);
+                response.complete(checkedResult);
+            });
         }
 
         void cancelIfPending() {

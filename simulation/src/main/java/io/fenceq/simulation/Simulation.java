@@ -89,6 +89,7 @@ public final class Simulation {
         boolean areClocksAccurate = profile == Profile.ROLLING_RESTART || scheduler.drawChance(0.6);
         scheduler.trace(() -> profile + " " + cluster.getTopology() + " areClocksAccurate=" + areClocksAccurate);
         cluster.getNetwork().setMaxLatencyNanos(scheduler.drawNanos(MILLI / 10, 4 * MILLI));
+        cluster.getCheckers().setClocksAccurate(areClocksAccurate);
         var workload = new Workload(cluster, profile, areClocksAccurate);
         var faults = new FaultInjector(cluster, workload, profile, areClocksAccurate);
         long durationNanos = scheduler.drawNanos(SECOND, 15 * SECOND);

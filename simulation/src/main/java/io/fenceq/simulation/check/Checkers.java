@@ -33,6 +33,8 @@ public final class Checkers {
     private final List<Invariant> invariants;
     private final Map<ErrorCode, Integer> enqueueErrorCounts = new EnumMap<>(ErrorCode.class);
 
+    private boolean areClocksAccurate = true;
+
     public Checkers(Scheduler scheduler, SimulatedStore store) {
         this.scheduler = scheduler;
         state = new CommittedState(store.getState(), store.getLayout().getShardCount());
@@ -44,8 +46,15 @@ public final class Checkers {
                 new NoSkippedTask(state),
                 new FencedAttempts(state),
                 new TruthfulResponses(state),
-                new OperatorControls(state));
+                new OperatorControls(state, scheduler),
+                new DeduplicationWindows(state, scheduler, () -> areClocksAccurate),
+                new QueueLabels(state),
+                new SearchResults(state));
         store.setCommitListener(this::checkCommit);
+    }
+
+    public void setClocksAccurate(boolean areClocksAccurate) {
+        this.areClocksAccurate = areClocksAccurate;
     }
 
     public CommittedState getState() {

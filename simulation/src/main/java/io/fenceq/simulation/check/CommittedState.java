@@ -95,8 +95,16 @@ public final class CommittedState {
     }
 
     CommittedTask getHandedOutTask(LeasedTask handOut) {
-        int shard = requireNonNull(Receipt.parse(handOut.getReceipt())).shard();
-        CommittedTask task = shards.get(shard).tasksById.get(handOut.getTaskId());
+        Receipt receipt = requireNonNull(Receipt.parse(handOut.getReceipt()));
+        CommittedShard shard = shards.get(receipt.shard());
+        // A task that is redriven twice within one commit had an ID between two committed ones, which no row shows.
+        CommittedTask redriven = shard.tasksByRow.get(receipt.taskRow());
+        if (redriven != null
+                && redriven.getFirstTaskId() < handOut.getTaskId()
+                && handOut.getTaskId() < redriven.record.getTaskId()) {
+            shard.tasksById.putIfAbsent(handOut.getTaskId(), redriven);
+        }
+        CommittedTask task = shard.tasksById.get(handOut.getTaskId());
         checkInvariant(task != null, "taskKey=%s was handed out before its commit", handOut.getTaskKey());
         return requireNonNull(task);
     }
@@ -142,7 +150,7 @@ public final class CommittedState {
                                     ByteString.copyFrom(key),
                                     parse(TaskRecord.parser(), value),
                                     expiresAtMillis));
-                } else {
+                } else if (key[0] != RowKeys.DEDUPLICATION) {
                     checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a row of table %s expires", key[0]);
                     putRow(shard, key, value);
                 }
@@ -245,6 +253,7 @@ public final class CommittedState {
         }
         checkInvariant(task != null, "nobody enqueued the task in shard=%s: %s", shard.id, record);
         shard.tasksByRow.put(row, requireNonNull(task));
+        task.creationSequence = store.getLease(shard.id).lastSequence();
         shard.tasks.add(task);
         tasksByTaskKey.computeIfAbsent(task.taskKey, key -> new ArrayList<>(1)).add(task);
         return task;

@@ -18,6 +18,7 @@ public final class CommittedTask {
     final CommittedShard shard;
     final ByteString row;
     final QueueDescriptor queue;
+    final EnqueueTaskRequest request;
     final String taskKey;
     final @Nullable KeyId key;
 
@@ -30,6 +31,10 @@ public final class CommittedTask {
 
     TaskRecord record = TaskRecord.getDefaultInstance();
     long expiresAtMillis;
+    long creationSequence;
+
+    /** Whether a broker has told a client of its enqueue. */
+    boolean isConfirmed;
 
     /** The shard time of the commit before the one that completed or cancelled the task. */
     long retiredAfterMillis;
@@ -38,12 +43,18 @@ public final class CommittedTask {
         this.shard = shard;
         this.row = row;
         this.queue = queue;
+        this.request = request;
         this.taskKey = request.getTaskKey();
         this.key = request.hasOrderingKey() ? new KeyId(queue.getGroup().getGroupId(), request.getOrderingKey()) : null;
     }
 
     public TaskRecord getRecord() {
         return record;
+    }
+
+    /** Returns the sequence of the commit that created the task. */
+    public long getCreationSequence() {
+        return creationSequence;
     }
 
     public long getFirstTaskId() {

@@ -99,6 +99,7 @@ final class DurableEnqueue implements Invariant {
         return response -> {
             for (int index = 0; index < enqueues.size(); index++) {
                 EnqueueResult result = getResult(response, index);
+                if (result.getTask().hasOriginal()) continue; // DeduplicationWindows checks it.
                 if (result.hasTask()) {
                     checkSuccess(enqueues.get(index), result.getTask());
                 } else {
@@ -128,6 +129,7 @@ final class DurableEnqueue implements Invariant {
                 "an enqueue with another payload was confirmed as %s",
                 task);
         checkInvariant(response.getDuplicate() || tasksReportedAsNew.add(task), "%s was reported as new twice", task);
+        task.isConfirmed = true;
     }
 
     private void checkRefusal(EnqueueTaskRequest enqueue, Problem problem, List<EnqueueTaskRequest> batch) {

@@ -12,6 +12,7 @@ import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.simulation.runtime.Scheduler;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,12 +20,14 @@ import java.util.function.Consumer;
 /** Only an operator or a queue setting releases a key without a completion, and pauses, delays and blocks hold. */
 final class OperatorControls implements Invariant {
     private final CommittedState state;
+    private final Scheduler scheduler;
     private final Set<String> cancelledTaskKeys = new HashSet<>();
     private final Set<String> keysWithCancelledSuccessors = new HashSet<>();
     private final Set<String> queuesWithBulkCancellation = new HashSet<>();
     private boolean mayCancelAnySuccessor;
 
-    OperatorControls(CommittedState state) {
+    OperatorControls(CommittedState state, Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.state = state;
     }
 
@@ -74,6 +77,12 @@ final class OperatorControls implements Invariant {
                     "%s has no deadLetter setting",
                     task);
             if (!change.hasNewAttempt()) continue;
+            // Only runs with accurate clocks use runAt.
+            checkInvariant(
+                    task.request.getRunAt() <= scheduler.getWallClockMillis(),
+                    "%s was leased before runAt=%s",
+                    task,
+                    task.request.getRunAt());
             var partition = commit.shard().partitionsByQueueId.get(task.queue.getQueueId());
             var previous = commit.previousPartitions().get(task.queue.getQueueId());
             checkInvariant(

@@ -16,7 +16,7 @@ public final class Node {
     private double clockRate = 1;
     private long clockBaseNanos;
     private long rateChangeNanos;
-    private long wallClockOffsetMillis = 1_800_000_000_000L;
+    private long wallClockOffsetMillis;
 
     public Node(Scheduler scheduler, String name) {
         this.scheduler = scheduler;
@@ -89,7 +89,7 @@ public final class Node {
     }
 
     public long getWallClockMillis() {
-        return wallClockOffsetMillis + scheduler.getTimeNanos() / Scheduler.MILLI;
+        return wallClockOffsetMillis + scheduler.getWallClockMillis();
     }
 
     public void setClockRate(double clockRate) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs events in the order of simulated time, on the caller's thread. It holds the only source of randomness. */
 public final class Scheduler {
+    private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+
     public static final long MILLI = 1_000_000;
     public static final long SECOND = 1_000 * MILLI;
 
@@ -42,6 +44,11 @@ public final class Scheduler {
     public Scheduler(long seed, @Nullable PrintStream trace) {
         this.random = new SplittableRandom(seed);
         this.trace = trace;
+    }
+
+    /** Returns what an accurate wall clock shows. */
+    public long getWallClockMillis() {
+        return WALL_CLOCK_ORIGIN_MILLIS + getTimeNanos() / MILLI;
     }
 
     public long getTimeNanos() {

@@ -5,6 +5,9 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import com.google.common.base.Splitter;
 import io.fenceq.client.AttemptId;
 import io.fenceq.client.Task;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.simulation.check.CommittedState;
+import io.fenceq.simulation.check.CommittedTask;
 import io.fenceq.simulation.runtime.Node;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,16 +21,19 @@ final class HandlerMonitor {
 
     private final Set<AttemptId> startedAttempts = new HashSet<>();
     private final List<Run> runs = new ArrayList<>();
+    private final CommittedState state;
     private final boolean areClocksAccurate;
 
     /** A lease excludes other handlers only while the clocks of its worker and its owner run at the same rate. */
-    HandlerMonitor(boolean areClocksAccurate) {
+    HandlerMonitor(CommittedState state, boolean areClocksAccurate) {
+        this.state = state;
         this.areClocksAccurate = areClocksAccurate;
     }
 
     void recordStart(Node node, Task task) {
         checkInvariant(startedAttempts.add(task.attemptId()), "%s ran twice", task);
         for (Run other : runs) {
+            if (wasCancelledByOperator(task) || wasCancelledByOperator(other.task)) continue;
             boolean isActive = areClocksAccurate && other.node.isRunning() && !other.task.isCancelled();
             checkInvariant(
                     !isActive || !isExclusive(task, other.task), "%s started while %s was running", task, other.task);
@@ -37,6 +43,13 @@ final class HandlerMonitor {
 
     void recordEnd(Node node, Task task) {
         runs.remove(new Run(node, task));
+    }
+
+    /** The worker of a leased task that an operator cancels learns of it only at its next call. */
+    private boolean wasCancelledByOperator(Task task) {
+        return state.getTasks(task.taskKey()).stream()
+                .map(CommittedTask::getRecord)
+                .anyMatch(record -> record.getTaskId() == task.taskId() && record.getState() == TaskState.CANCELLED);
     }
 
     private static boolean isExclusive(Task task, Task other) {

@@ -1,6 +1,7 @@
 package io.fenceq.simulation.workload;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Labels;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -12,6 +13,7 @@ import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.UpdateQueueRequest;
 import io.fenceq.simulation.check.CommittedTask;
 import io.fenceq.simulation.cluster.SimulatedCluster;
 import io.fenceq.simulation.runtime.Scheduler;
@@ -37,6 +39,8 @@ final class Operator {
     /** Each run uses a random subset of the operations, so that none always masks another. */
     private final List<Consumer<Request.Builder>> operations = new ArrayList<>();
 
+    private final List<UpdateQueueRequest> labelAdditions = new ArrayList<>();
+
     Operator(SimulatedCluster cluster, QueueSet queueSet) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
@@ -52,6 +56,11 @@ final class Operator {
                 this::repairTask,
                 this::repairTask,
                 this::repairTasks,
+                this::cancelLeasedTask,
+                this::enqueueWithDeduplication,
+                this::enqueueWithDeduplication,
+                this::updateLabels,
+                this::searchTasks,
                 this::list);
         optional.stream()
                 .filter(operation -> scheduler.getRandom().nextBoolean())
@@ -144,6 +153,56 @@ final class Operator {
             case 1 -> settings.setMaxAttempts(scheduler.getRandom().nextInt(4));
             default -> settings.setPaused(scheduler.drawChance(0.4));
         }
+    }
+
+    private void enqueueWithDeduplication(Request.Builder request) {
+        String queue = drawQueue();
+        if (scheduler.drawChance(0.7)) request.setEnqueueTask(queueSet.drawTask(queue, true));
+        else {
+            for (int count = 0; count < 2; count++)
+                request.getEnqueueTasksBuilder().addTasks(queueSet.drawTask(queue, true));
+        }
+    }
+
+    private void updateLabels(Request.Builder request) {
+        UpdateQueueRequest.Builder update = request.getUpdateQueueBuilder();
+        if (labelAdditions.size() == Labels.MAX_COUNT || (!labelAdditions.isEmpty() && scheduler.drawChance(0.3))) {
+            UpdateQueueRequest addition = scheduler.drawElement(labelAdditions);
+            update.setQueue(addition.getQueue())
+                    .addAllRemovedLabels(addition.getLabelsMap().keySet());
+        } else {
+            int index = labelAdditions.size();
+            labelAdditions.add(update.setQueue(drawQueue())
+                    .putLabels("label" + index, "value" + index)
+                    .build());
+        }
+    }
+
+    private void searchTasks(Request.Builder request) {
+        EnqueueTaskRequest task = drawKnownTask();
+        request.getSearchTasksBuilder()
+                .setText(task == null || scheduler.drawChance(0.5) ? queueSet.drawOrderingKey() : task.getTaskKey())
+                .setPrefix(scheduler.drawElement(List.of("", "", "group0", QueueSet.TRANSIENT_QUEUE)));
+    }
+
+    private void cancelLeasedTask(Request.Builder request) {
+        List<TaskRecord> tasks = cluster.getState().getLiveTasks().stream()
+                .map(CommittedTask::getRecord)
+                .filter(task -> task.getState() == TaskState.LEASED)
+                .toList();
+        if (tasks.isEmpty()) return;
+        String taskKey = scheduler.drawElement(tasks).getTaskKey();
+        EnqueueTaskRequest task = queueSet.tasks.stream()
+                .filter(known -> known.getTaskKey().equals(taskKey))
+                .findFirst()
+                .orElseThrow();
+        RepairTaskRequest.Builder repair = request.getRepairTaskBuilder()
+                .setQueue(task.getQueue())
+                .setTaskKey(taskKey)
+                .setAction(RepairAction.CANCEL)
+                .setSuccessors(drawSuccessorAction())
+                .setAllowLeased(scheduler.drawChance(0.8));
+        if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
     }
 
     private void updateOrderingKey(Request.Builder request) {

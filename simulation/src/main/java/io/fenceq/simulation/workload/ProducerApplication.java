@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Enqueues bursts of tasks through the SDK, and repeats failed calls in their original order. It checks that tasks of
- * one key are committed in call order, and that an error claims "not applied" only if that is true.
+ * one key are committed in call order, those of a batch atomically, and that an error claims "not applied" only if that is true.
  */
 final class ProducerApplication {
     /** The calls of one ordering group and key, or one call without a key. */
@@ -65,28 +65,46 @@ final class ProducerApplication {
     void enqueueBurst(int taskCount) {
         unconfirmedCount += taskCount;
         client.execute(() -> {
+            CreateQueueRequest batchQueue = scheduler.drawChance(0.3) ? scheduler.drawElement(queueSet.queues) : null;
+            Map<Sequence, List<EnqueueTaskRequest>> batchesBySequence = new LinkedHashMap<>();
+            List<EnqueueTaskRequest> batch = new ArrayList<>();
+            List<CompletableFuture<EnqueueTaskResponse>> batchResults = new ArrayList<>();
             for (int count = 0; count < taskCount; count++) {
-                CreateQueueRequest queue = scheduler.drawElement(queueSet.queues);
+                CreateQueueRequest queue = batchQueue != null ? batchQueue : scheduler.drawElement(queueSet.queues);
                 EnqueueTaskRequest task = queueSet.drawTask(queue.getQueue());
                 String key = task.hasOrderingKey()
                         ? queue.getOrderingGroup() + "/" + task.getOrderingKey()
                         : task.getTaskKey();
                 Sequence sequence = sequencesByKey.computeIfAbsent(key, unused -> new Sequence());
+                int index = sequence.tasks.size();
                 sequence.tasks.add(task);
-                if (sequence.failedIndexes.isEmpty()) {
-                    enqueue(sequence, sequence.tasks.size() - 1);
+                if (!sequence.failedIndexes.isEmpty()) {
+                    sequence.failedIndexes.add(index);
+                } else if (batchQueue == null) {
+                    enqueue(sequence, index);
                 } else {
-                    sequence.failedIndexes.add(sequence.tasks.size() - 1);
+                    List<EnqueueTaskRequest> keyTasks =
+                            batchesBySequence.computeIfAbsent(sequence, unused -> new ArrayList<>());
+                    keyTasks.add(task);
+                    batch.add(task);
+                    batchResults.add(createResult(sequence, index, keyTasks));
                 }
             }
+            if (!batch.isEmpty()) producer.enqueueTasks(batch, batchResults);
         });
     }
 
     private void enqueue(Sequence sequence, int index) {
+        producer.enqueueTask(sequence.tasks.get(index), createResult(sequence, index, List.of()));
+    }
+
+    private CompletableFuture<EnqueueTaskResponse> createResult(
+            Sequence sequence, int index, List<EnqueueTaskRequest> atomicBatch) {
         var result = new CompletableFuture<EnqueueTaskResponse>();
         sequence.pendingCount++;
         client.awaitResult(result, (response, failure) -> {
             sequence.pendingCount--;
+            checkAtomicity(atomicBatch);
             if (failure == null) {
                 unconfirmedCount--;
                 checkCallOrder(sequence, index);
@@ -98,11 +116,24 @@ final class ProducerApplication {
                 client.schedule(scheduler.getRandom().nextInt(1, 300), () -> repeatFailedCalls(sequence));
             }
         });
-        producer.enqueueTask(sequence.tasks.get(index), result);
+        return result;
     }
 
     private void repeatFailedCalls(Sequence sequence) {
         while (!sequence.failedIndexes.isEmpty()) enqueue(sequence, sequence.failedIndexes.pollFirst());
+    }
+
+    /** Runs before a failed task of {@code batch} is repeated on its own. */
+    private void checkAtomicity(List<EnqueueTaskRequest> batch) {
+        List<Long> sequences = batch.stream()
+                .map(task -> state.getTasks(task.getTaskKey()))
+                .map(tasks -> tasks.isEmpty() ? -1 : tasks.get(0).getCreationSequence())
+                .toList();
+        checkInvariant(
+                sequences.stream().distinct().count() <= 1,
+                "the batch of %s was committed with the sequences %s",
+                batch.stream().map(EnqueueTaskRequest::getTaskKey).toList(),
+                sequences);
     }
 
     private void checkCallOrder(Sequence sequence, int index) {

@@ -26,8 +26,10 @@ final class QueueSet {
     private final Profile profile;
     private final int orderingKeyCount;
     private final double delayRate;
+    private final boolean areClocksAccurate;
 
-    QueueSet(Scheduler scheduler, int shardCount, Profile profile) {
+    QueueSet(Scheduler scheduler, int shardCount, Profile profile, boolean areClocksAccurate) {
+        this.areClocksAccurate = areClocksAccurate;
         this.scheduler = scheduler;
         this.shardCount = shardCount;
         this.profile = profile;
@@ -73,6 +75,10 @@ final class QueueSet {
 
     /** Returns a task with a new task key. */
     EnqueueTaskRequest drawTask(String queue) {
+        return drawTask(queue, false);
+    }
+
+    EnqueueTaskRequest drawTask(String queue, boolean hasDeduplication) {
         String taskKey = "task" + tasks.size();
         EnqueueTaskRequest.Builder task = EnqueueTaskRequest.newBuilder()
                 .setQueue(queue)
@@ -80,7 +86,18 @@ final class QueueSet {
                 .setPayload(ByteString.copyFromUtf8(taskKey.repeat(scheduler.drawElement(List.of(0, 1, 1, 1, 20)))));
         if (scheduler.drawChance(0.8)) task.setOrderingKey(drawOrderingKey());
         if (scheduler.drawChance(0.1)) task.putHeaders("origin", taskKey);
-        if (scheduler.drawChance(delayRate)) task.setDelayMillis(scheduler.drawNanos(MILLI, SECOND) / MILLI);
+        if (scheduler.drawChance(delayRate)) {
+            long delayMillis = scheduler.drawNanos(MILLI, SECOND) / MILLI;
+            // An owner whose wall clock is a day behind would rightly delay the drain by a day.
+            if (areClocksAccurate && scheduler.drawChance(0.5))
+                task.setRunAt(scheduler.getWallClockMillis() + delayMillis);
+            else task.setDelayMillis(delayMillis);
+        }
+        if (hasDeduplication) {
+            task.getDeduplicationBuilder()
+                    .setId("id" + scheduler.getRandom().nextInt(2))
+                    .setWindowMillis(scheduler.drawElement(List.of(20L, 300L, 3_000L)));
+        }
         tasks.add(task.build());
         return task.build();
     }

@@ -37,8 +37,8 @@ public final class Workload {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.profile = profile;
-        this.queueSet = new QueueSet(scheduler, cluster.getTopology().shardCount(), profile);
-        this.monitor = new HandlerMonitor(areClocksAccurate);
+        this.queueSet = new QueueSet(scheduler, cluster.getTopology().shardCount(), profile, areClocksAccurate);
+        this.monitor = new HandlerMonitor(cluster.getState(), areClocksAccurate);
         this.operator = new Operator(cluster, queueSet);
     }
 
@@ -104,7 +104,8 @@ public final class Workload {
                 callUntilSuccess(Request.newBuilder()
                         .setEnqueueTask(queueSet.drawTask(queue.getQueue()).toBuilder()
                                 .clearOrderingKey()
-                                .clearDelayMillis()));
+                                .clearDelayMillis()
+                                .clearRunAt()));
             }
         }
         checkInvariant(

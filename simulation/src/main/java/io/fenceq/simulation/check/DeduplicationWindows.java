@@ -1,0 +1,114 @@
+package io.fenceq.simulation.check;
+
+import static io.fenceq.simulation.check.Violation.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.simulation.runtime.Scheduler;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** A deduplication ID yields one task per window and partition, and discards no task after the window. */
+final class DeduplicationWindows implements Invariant {
+    /** Covers the rounding of two clocks to milliseconds. */
+    private static final long TOLERANCE_MILLIS = 2;
+
+    private record Scope(int shard, long queueId, String id) {}
+
+    /** The times at which a window has certainly ended. */
+    private record WindowEnd(long shardTimeMillis, long timeMillis) {}
+
+    private final CommittedState state;
+    private final Scheduler scheduler;
+    private final BooleanSupplier areClocksAccurate;
+    private final Map<String, Long> firstRequestMillisByTaskKey = new HashMap<>();
+    private final Map<Scope, CommittedTask> latestTasksByScope = new HashMap<>();
+    private final Map<CommittedTask, WindowEnd> windowEndsByTask = new HashMap<>();
+
+    DeduplicationWindows(CommittedState state, Scheduler scheduler, BooleanSupplier areClocksAccurate) {
+        this.state = state;
+        this.scheduler = scheduler;
+        this.areClocksAccurate = areClocksAccurate;
+    }
+
+    @Override
+    public void checkCommit(AppliedCommit commit) {
+        commit.changes().stream()
+                .filter(change -> change.isNew() && change.task().request.hasDeduplication())
+                .map(AppliedCommit.TaskChange::task)
+                .sorted(Comparator.comparingLong(CommittedTask::getFirstTaskId))
+                .forEach(this::checkNewTask);
+    }
+
+    private void checkNewTask(CommittedTask task) {
+        long windowMillis = task.request.getDeduplication().getWindowMillis();
+        windowEndsByTask.put(task, new WindowEnd(task.shard.timeMillis + windowMillis, getTimeMillis() + windowMillis));
+        CommittedTask previous = latestTasksByScope.put(
+                new Scope(
+                        task.shard.id,
+                        task.queue.getQueueId(),
+                        task.request.getDeduplication().getId()),
+                task);
+        if (previous == null || !areClocksAccurate.getAsBoolean()) return;
+        long earliestEndMillis = requireNonNull(firstRequestMillisByTaskKey.get(previous.taskKey))
+                + previous.request.getDeduplication().getWindowMillis();
+        checkInvariant(
+                getTimeMillis() + TOLERANCE_MILLIS >= earliestEndMillis,
+                "%s was created within the deduplication window of %s",
+                task,
+                previous);
+    }
+
+    @Override
+    public Consumer<Response> observeRequest(Request request) {
+        List<EnqueueTaskRequest> enqueues = CommittedState.getEnqueues(request);
+        if (enqueues.isEmpty()) return ANY_RESPONSE;
+        long requestMillis = getTimeMillis();
+        long[] shardTimesMillis =
+                state.shards.stream().mapToLong(shard -> shard.timeMillis).toArray();
+        for (EnqueueTaskRequest enqueue : enqueues)
+            firstRequestMillisByTaskKey.putIfAbsent(enqueue.getTaskKey(), requestMillis);
+        return response -> {
+            for (int index = 0; index < enqueues.size(); index++) {
+                EnqueueTaskResponse result =
+                        DurableEnqueue.getResult(response, index).getTask();
+                if (result.hasOriginal()) checkDuplicate(enqueues.get(index), result, requestMillis, shardTimesMillis);
+            }
+        };
+    }
+
+    private void checkDuplicate(
+            EnqueueTaskRequest enqueue, EnqueueTaskResponse result, long requestMillis, long[] shardTimesMillis) {
+        CommittedTask original =
+                state.findTask(result.getOriginal().getTaskKey(), result.getPartition(), result.getTaskId());
+        checkInvariant(
+                original != null
+                        && enqueue.hasDeduplication()
+                        && original.request.getQueue().equals(enqueue.getQueue())
+                        && original.request
+                                .getDeduplication()
+                                .getId()
+                                .equals(enqueue.getDeduplication().getId()),
+                "taskKey=%s was discarded for %s, which is not a committed task with its deduplication ID",
+                enqueue.getTaskKey(),
+                original);
+        WindowEnd end = requireNonNull(windowEndsByTask.get(original));
+        checkInvariant(
+                shardTimesMillis[requireNonNull(original).shard.id] <= end.shardTimeMillis()
+                        && (!areClocksAccurate.getAsBoolean() || requestMillis <= end.timeMillis() + TOLERANCE_MILLIS),
+                "taskKey=%s was discarded after the deduplication window of %s",
+                enqueue.getTaskKey(),
+                original);
+    }
+
+    private long getTimeMillis() {
+        return scheduler.getTimeNanos() / Scheduler.MILLI;
+    }
+}

@@ -2,6 +2,7 @@ package io.fenceq.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,9 +11,13 @@ final class CallInbox {
     /** A caller that is this far ahead of the event loop waits for it, unless it is an event loop itself. */
     private static final int MAX_ACTIONS = 16_384;
 
+    /** After this many, the event loop serves its sockets and timers, so a fast caller cannot starve the responses. */
+    private static final int MAX_ACTIONS_PER_ITERATION = 512;
+
     private final ClientEnvironment environment;
     private final Object lock = new Object();
-    private List<Runnable> actions = new ArrayList<>();
+    private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
+    private boolean isScheduled;
     private boolean isClosed;
 
     CallInbox(ClientEnvironment environment) {
@@ -20,14 +25,15 @@ final class CallInbox {
     }
 
     void add(Runnable action) {
-        boolean isFirst;
+        boolean wasScheduled;
         synchronized (lock) {
             awaitCapacity();
             checkState(!isClosed, "the client is closed");
-            isFirst = actions.isEmpty();
+            wasScheduled = isScheduled;
+            isScheduled = true;
             actions.add(action);
         }
-        if (isFirst) environment.execute(this::runActions);
+        if (!wasScheduled) environment.execute(this::runActions);
     }
 
     /** Adds {@code lastAction} and refuses any further one. */
@@ -52,12 +58,16 @@ final class CallInbox {
     }
 
     private void runActions() {
-        List<Runnable> batch;
+        List<Runnable> batch = new ArrayList<>();
+        boolean hasMore;
         synchronized (lock) {
-            batch = actions;
-            actions = new ArrayList<>();
-            if (batch.size() >= MAX_ACTIONS) lock.notifyAll();
+            if (actions.size() >= MAX_ACTIONS) lock.notifyAll();
+            while (!actions.isEmpty() && batch.size() < MAX_ACTIONS_PER_ITERATION) batch.add(actions.remove());
+            hasMore = !actions.isEmpty();
+            isScheduled = hasMore;
         }
+        // Unlike execute, this does not run within the current iteration.
+        if (hasMore) environment.schedule(0, this::runActions);
         batch.forEach(Runnable::run);
     }
 }

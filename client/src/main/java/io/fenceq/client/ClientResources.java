@@ -3,11 +3,16 @@ package io.fenceq.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.security.SecureRandom;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,6 +26,12 @@ public final class ClientResources implements AutoCloseable {
     private static final long QUIET_PERIOD_MILLIS = 100;
 
     private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
+
+    /**
+     * How long an event loop runs queued tasks before it reads its sockets again. With Netty's default of 1 s, a steady
+     * supply of calls keeps their responses unread until they time out, and stops the workers on that loop.
+     */
+    private static final long TASK_QUANTUM_MILLIS = 1;
 
     private final EventLoopGroup eventLoops;
 
@@ -40,7 +51,18 @@ public final class ClientResources implements AutoCloseable {
                 return new EventLoopThread(action, name);
             }
         };
-        eventLoops = new MultiThreadIoEventLoopGroup(eventLoopCount, threadFactory, NioIoHandler.newFactory());
+        eventLoops = new MultiThreadIoEventLoopGroup(eventLoopCount, threadFactory, NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new SingleThreadIoEventLoop(
+                        this,
+                        executor,
+                        factory,
+                        Integer.MAX_VALUE,
+                        RejectedExecutionHandlers.reject(),
+                        TASK_QUANTUM_MILLIS);
+            }
+        };
     }
 
     /** Each client and each worker uses one of the {@code eventLoopCount} event loops, assigned in turn. */
@@ -54,7 +76,8 @@ public final class ClientResources implements AutoCloseable {
     }
 
     ClientEnvironment createEnvironment(ClientSecurity security) {
-        return new EventLoopEnvironment(eventLoops.next(), resolverExecutor, random, security);
+        return new EventLoopEnvironment(
+                eventLoops.next(), resolverExecutor, new SplittableRandom(random.nextLong()), security);
     }
 
     Executor getHandlerExecutor() {

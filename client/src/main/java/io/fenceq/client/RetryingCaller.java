@@ -20,18 +20,23 @@ final class RetryingCaller {
         void onResult(Response response, boolean mayBeApplied);
     }
 
+    private static final Problem THROTTLED = Problems.create(
+            ErrorCode.OVERLOADED, "the client sent nothing, because brokers refuse most enqueues of this queue");
+
     private final ClientEnvironment environment;
     private final BrokerConnection connection;
     private final RetryPolicy retryPolicy;
+    private final QueueThrottle throttle;
 
     RetryingCaller(ClientEnvironment environment, BrokerConnection connection) {
         this.environment = environment;
         this.connection = connection;
         this.retryPolicy = new RetryPolicy(environment);
+        this.throttle = new QueueThrottle(environment);
     }
 
     void call(Request.Builder request, long deadlineMillis, Callback callback) {
-        connection.send(new RetryingCall(request, deadlineMillis, callback));
+        new RetryingCall(request, deadlineMillis, callback).send();
     }
 
     private final class RetryingCall extends Exchange {
@@ -46,14 +51,25 @@ final class RetryingCaller {
             this.callback = callback;
         }
 
+        /** The repeat of a try in doubt is not throttled: it is likely to be a cheap duplicate, and ends the doubt. */
+        void send() {
+            if (mayBeApplied || throttle.tryAcquire(request)) connection.send(this);
+            else environment.execute(() -> handleProblem(THROTTLED, false));
+        }
+
         @Override
         void onResponse(Response response, boolean isStreamLost) {
             Problem problem = findProblem(response);
+            throttle.recordResponse(request, problem != null && problem.getCode() == ErrorCode.OVERLOADED);
             if (problem == null) {
                 retryPolicy.recordSuccess();
                 callback.onResult(response, true);
-                return;
+            } else {
+                handleProblem(problem, isStreamLost);
             }
+        }
+
+        private void handleProblem(Problem problem, boolean isStreamLost) {
             mayBeApplied |= problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
             // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
             boolean isUnsafe = mayBeApplied && (request.hasRepairTask() || request.hasRepairTasks());
@@ -69,7 +85,7 @@ final class RetryingCaller {
             if (isStreamLost) {
                 connection.send(this);
             } else {
-                environment.schedule(delayMillis, () -> connection.send(this));
+                environment.schedule(delayMillis, this::send);
             }
             return true;
         }

@@ -37,6 +37,26 @@ class ProducerTest {
     private Producer producer = new Producer(environment, OPTIONS);
 
     @Test
+    void sendsFewEnqueuesOfAQueueWhileBrokersRefuseThemAndAllAfterwards() {
+        enqueue("flooded", "first", "first");
+        getStream().refuse(getStream().takeRequest(), ErrorCode.OVERLOADED);
+        List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
+        for (int index = 0; index < 1_000; index++) results.add(enqueue("flooded", "task" + index, "key" + index));
+        enqueue("other", "charge", "account");
+
+        List<Request> requests = getStream().takeRequests();
+        assertTrue(requests.size() < 100, requests.size() + " requests");
+        assertEquals("other", requests.get(requests.size() - 1).getEnqueueTask().getQueue());
+
+        requests.forEach(getStream()::accept);
+        for (int step = 0; step < 100; step++) {
+            environment.advance(50);
+            getStream().takeRequests().forEach(getStream()::accept);
+        }
+        assertTrue(results.stream().allMatch(result -> result.isDone() && !result.isCompletedExceptionally()));
+    }
+
+    @Test
     void sendsAllPendingCallsInOneFrameWithoutQueueLookups() {
         for (int index = 0; index < 100; index++) enqueue("queue-" + index, "task", "key-" + index);
 

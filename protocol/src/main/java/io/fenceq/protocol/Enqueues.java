@@ -1,0 +1,32 @@
+package io.fenceq.protocol;
+
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.RequestOrBuilder;
+
+/** What the throttles of clients, gateways and owners need to know about a request. */
+public final class Enqueues {
+    /** See {@link #isSampled}. */
+    public static final int SAMPLE_INTERVAL = 64;
+
+    private Enqueues() {}
+
+    /** Returns 0 if {@code request} is no enqueue. */
+    public static int countTasks(RequestOrBuilder request) {
+        return request.hasEnqueueTask() ? 1 : request.getEnqueueTasks().getTasksCount();
+    }
+
+    public static EnqueueTaskRequest getFirstTask(RequestOrBuilder enqueue) {
+        return enqueue.hasEnqueueTask()
+                ? enqueue.getEnqueueTask()
+                : enqueue.getEnqueueTasks().getTasks(0);
+    }
+
+    /**
+     * Selects one in {@link #SAMPLE_INTERVAL} enqueues by task key, and so every retry of those. Throttles let them pass, so
+     * that the owner can estimate the demand.
+     */
+    public static boolean isSampled(RequestOrBuilder enqueue) {
+        int hash = getFirstTask(enqueue).getTaskKey().hashCode() * 0x9e3779b9;
+        return (hash >>> 16) % SAMPLE_INTERVAL == 0;
+    }
+}

@@ -31,5 +31,8 @@ final class ClientLimits {
     /** A unary call, including its upload and the longest wait for a task. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(90);
 
+    /** Reads of up to 64 KiB from one connection, after which its thread serves the other connections and the owners. */
+    static final int MAX_READS_PER_ITERATION = 2;
+
     private ClientLimits() {}
 }

@@ -18,6 +18,8 @@ import io.fenceq.core.gateway.Gateway;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -150,6 +152,9 @@ final class ClientServer {
     private ServerBuilder configureConnections(ServerBuilder builder) {
         return builder.workerGroup(eventLoops, /* shutdownOnStop= */ false)
                 .defaultHostname("localhost") // Avoids a name lookup at start-up.
+                .childChannelOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(ClientLimits.MAX_READS_PER_ITERATION))
                 .maxNumConnections(ClientLimits.MAX_CONNECTION_COUNT)
                 .http2MaxStreamsPerConnection(ClientLimits.MAX_CALLS_PER_CONNECTION)
                 .http1MaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES)

@@ -20,13 +20,13 @@ final class OverloadCommand extends StressCommand {
     double loadFactor = 3;
 
     @Option(names = "--warmup-seconds", paramLabel = "N", description = "The load before the first measurement.")
-    int warmUpSeconds = 30;
+    int warmUpSeconds = 20;
 
     @Option(names = "--seconds", paramLabel = "N", description = "The length of each measurement.")
-    int seconds = 15;
+    int seconds = 6;
 
     @Option(names = "--stalled-tasks", paramLabel = "N", description = "The tasks of 256 KiB for the stalled workers.")
-    int stalledTaskCount = 2_000;
+    int stalledTaskCount = 600;
 
     @Override
     void runBenchmark(RunningCluster cluster, Consumer<String> output) throws IOException, InterruptedException {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest {
-    private static final int FLOOD_TASK_COUNT = 1_000;
+    private static final int FLOOD_TASK_COUNT = 5_000;
     private static final int WINDOW_BYTES = 4 << 20;
 
     private final SingleBroker broker = new SingleBroker();
@@ -35,39 +35,20 @@ class OverloadTest {
     }
 
     @Test
-    void refusesOnlyTheFloodedQueuesEnqueuesWhileTheCoreLagsAndRecovers() {
+    void keepsRoomAtTheGatewayForOtherQueuesAndForCompletions() {
         broker.enqueueTasks("flooded", "account", "charge");
         LeasedTask leased = broker.leaseTask("charge");
-        for (int index = 0; index < 20; index++) {
-            submitEnqueues("other", 1);
-            broker.stallMillis(300);
-        }
 
         List<List<Response>> flood = submitEnqueues("flooded", FLOOD_TASK_COUNT);
         List<List<Response>> others = submitEnqueues("other", 20);
         broker.completeTask(leased);
+
         long refusedCount = countRefusals(flood);
         assertTrue(refusedCount > 0 && refusedCount < FLOOD_TASK_COUNT, "refusedCount=" + refusedCount);
         assertEquals(0, countRefusals(others));
         assertEquals(FLOOD_TASK_COUNT - refusedCount, getCounts("flooded").getReady());
-
-        broker.advanceMillis(5_000);
-        assertEquals(0, countRefusals(submitEnqueues("flooded", FLOOD_TASK_COUNT)));
-    }
-
-    @Test
-    void refusesNothingAfterOnePauseOrWhileALaggingCoreKeepsUp() {
-        submitEnqueues("other", 1);
-        broker.stallMillis(1_000);
-        for (int index = 0; index < 20; index++) {
-            submitEnqueues("other", 1);
-            broker.stallMillis(150);
-        }
-
-        for (int index = 0; index < 10; index++) {
-            assertEquals(0, countRefusals(submitEnqueues("flooded", FLOOD_TASK_COUNT)));
-            broker.advanceMillis(100);
-        }
+        broker.advanceMillis(1_000);
+        assertEquals(0, countRefusals(submitEnqueues("flooded", 1_000)));
     }
 
     @Test

@@ -87,12 +87,6 @@ final class SingleBroker implements Clock {
         cluster.setSpaceLow(isSpaceLow);
     }
 
-    /** Lets time pass while the core does not run, as behind a long queue of inputs. */
-    void stallMillis(long millis) {
-        nowNanos += millis * MILLISECOND;
-        advanceMillis(0);
-    }
-
     /** Replaces the broker as a crash would. */
     void restart() {
         store.close();

@@ -1,6 +1,7 @@
 package io.fenceq.core.common;
 
 import io.fenceq.core.CoreMetrics;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
@@ -27,7 +28,7 @@ public final class Admission {
 
     /** Returns whether {@code request} fits. One enqueue of any valid size always does. */
     public boolean hasCapacity(Request request) {
-        return countEnqueues(request) == 0
+        return Enqueues.countTasks(request) == 0
                 ? otherCount < OTHER_REQUEST_FACTOR * maxEnqueues
                 : enqueueCount < maxEnqueues && enqueueBytes <= maxEnqueueBytes;
     }
@@ -48,12 +49,8 @@ public final class Admission {
                         + enqueueCount + ", enqueueBytes=" + enqueueBytes + ", otherCount=" + otherCount);
     }
 
-    public static int countEnqueues(Request request) {
-        return request.hasEnqueueTask() ? 1 : request.getEnqueueTasks().getTasksCount();
-    }
-
     private void update(Request request, int sign) {
-        int taskCount = countEnqueues(request);
+        int taskCount = Enqueues.countTasks(request);
         if (taskCount == 0) {
             otherCount += sign;
         } else {

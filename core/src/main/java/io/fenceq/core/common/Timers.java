@@ -8,14 +8,10 @@ import java.util.function.LongSupplier;
 public final class Timers {
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** Limits the weight of one pause in {@link #getLagNanos}. */
-    private static final long MAX_LAG_SAMPLE = 50 * Context.MILLISECOND;
-
     private final TreeSet<Timer> scheduled = new TreeSet<>(
             Comparator.<Timer>comparingLong(timer -> timer.deadlineNanos).thenComparingLong(timer -> timer.id));
     private final LongSupplier clock;
     private long nextId;
-    private long lagNanos;
 
     Timers(LongSupplier clock) {
         this.clock = clock;
@@ -28,19 +24,11 @@ public final class Timers {
     /** Runs the timers that are due on entry. A timer that is scheduled meanwhile runs in a later call. */
     public void runDueTimers() {
         long nowNanos = clock.getAsLong();
-        if (!scheduled.isEmpty() && scheduled.first().deadlineNanos <= nowNanos) {
-            lagNanos += (Math.min(nowNanos - scheduled.first().deadlineNanos, MAX_LAG_SAMPLE) - lagNanos) / 4;
-        }
         while (!scheduled.isEmpty() && scheduled.first().deadlineNanos <= nowNanos) {
             Timer timer = scheduled.first();
             timer.cancel();
             timer.action.run();
         }
-    }
-
-    /** Returns a moving average of how late timers run, which is how long any input waits for the core thread. */
-    public long getLagNanos() {
-        return lagNanos;
     }
 
     public long getNextDeadlineNanos() {

@@ -47,10 +47,6 @@ final class Call {
         return new Call(principal, deadlineNanos, id, partCallback);
     }
 
-    long getStartNanos() {
-        return deadlineNanos - TIMEOUT;
-    }
-
     boolean isAnswered() {
         return isAnswered;
     }

@@ -1,109 +1,83 @@
 package io.fenceq.core.gateway;
 
-import static io.fenceq.core.common.Context.MILLISECOND;
-
-import io.fenceq.core.common.Admission;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.Enqueues;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the enqueues in flight from this gateway to one owner while the core thread of either is saturated, so that
- * completions and hand-outs, which it never limits, get the CPU first. See journal/overload.md.
- *
- * <p>The signal is the lag of the core threads, not the latency of requests: a slow or distant store makes requests slow
- * at any load, and refusing them would not help.
+ * Refuses at the gateway the enqueues that an overloaded owner would refuse, which spares its core thread. Once the owner
+ * has refused an enqueue of a partition, each task of that partition needs a permit, and the owner's answers return permits. The
+ * owner thus receives about a tenth more than it accepts, and alone decides the rate.
  */
 final class EnqueueThrottle {
-    // The throttle starts after this many consecutive checks with this lag, in which requests also waited this long or
-    // the owner refused one. So neither a single pause nor a busy broker that keeps up starts it.
-    private static final long START_LAG = 15 * MILLISECOND;
-    private static final long START_WAIT = 250 * MILLISECOND;
-    private static final int CHECKS_BEFORE_START = 5;
+    private static final double PERMITS_PER_ACCEPTED_TASK = 1.05;
+    private static final double PERMITS_PER_REFUSED_TASK = 0.5;
 
-    /** Once started, the limit falls while the lag is above this, and rises otherwise. */
-    private static final long TARGET_LAG = START_LAG;
+    // The rate rises faster once the owner has stopped refusing.
+    private static final int CHECKS_BEFORE_RECOVERY = 5;
+    private static final double PERMITS_PER_TASK_IN_RECOVERY = 1.5;
 
-    /** Longer than the SDK's maximum backoff, so that its next wave of retries meets the throttle. */
-    private static final int CHECKS_WITHOUT_REFUSAL_BEFORE_END = 30;
+    private static final int CHECKS_WITHOUT_REFUSAL_BEFORE_END = 5;
 
-    /**
-     * The lowest limit is this share of maxPendingEnqueues, or 1,024 by default. The limit divided by the latency is the
-     * rate that remains, so with less, a cluster on a slow network refuses a load that it could carry.
-     */
-    private static final int MIN_LIMIT_DIVISOR = 32;
+    /** Batches and samples are sent with too few permits. */
+    private static final int MAX_PERMIT_DEBT = 1_000;
 
-    /** A shard with fewer enqueues in flight is never refused. */
-    private static final int MIN_SHARD_SHARE = 4;
-
-    private final int shardCount;
-    private final int minLimit;
-    private final Map<Long, Permit> permitsByRequestId = new HashMap<>();
-    private int[] taskCountByShard = {};
-    private int taskCount;
-    private int activeShardCount;
-    // 0 while the throttle is off.
-    private int limit;
-    private boolean hasOwnerRefused;
-    private int laggingCheckCount;
-    private int checkCountSinceRefusal;
-
-    private record Permit(int shard, int taskCount) {}
-
-    EnqueueThrottle(int shardCount, int maxPendingEnqueues) {
-        minLimit = Math.max(128, maxPendingEnqueues / MIN_LIMIT_DIVISOR);
-        this.shardCount = shardCount;
+    private static final class ThrottledPartition {
+        double permits;
+        int checkCountSinceOwnerRefusal;
+        int checkCountSinceRefusal;
     }
 
-    /** Returns whether {@code request} may be sent. Beyond the limit, only shards below an equal share are admitted. */
+    private record PartitionId(long queueId, int shard) {}
+
+    private final Map<PartitionId, ThrottledPartition> partitionsById = new HashMap<>();
+
+    /** Returns whether {@code request} may be sent. A sample always may, so that the owner can estimate the demand. */
     boolean tryAcquire(ShardRequest request) {
-        if (limit == 0) return true;
-        int requestTaskCount = Admission.countEnqueues(request.getRequest());
-        if (requestTaskCount == 0) return true;
-        int shard = request.getShard();
-        if (taskCount >= limit && taskCountByShard[shard] >= Math.max(MIN_SHARD_SHARE, limit / activeShardCount)) {
-            checkCountSinceRefusal = 0;
+        ThrottledPartition partition = findPartition(request);
+        if (partition == null) return true;
+        if (partition.permits <= 0 && !Enqueues.isSampled(request.getRequest())) {
+            partition.checkCountSinceRefusal = 0;
             return false;
         }
-        permitsByRequestId.put(request.getId(), new Permit(shard, requestTaskCount));
-        addTasks(shard, requestTaskCount);
+        partition.permits = Math.max(-MAX_PERMIT_DEBT, partition.permits - request.getQueueIdsCount());
         return true;
     }
 
-    /** Call when any request has ended. */
-    void release(long requestId) {
-        Permit permit = taskCount == 0 ? null : permitsByRequestId.remove(requestId);
-        if (permit != null) addTasks(permit.shard, -permit.taskCount);
-    }
-
-    void recordOwnerRefusal() {
-        hasOwnerRefused = true;
-    }
-
-    /** Call every 100 ms. {@code waitNanos} is the age of the oldest unanswered request. */
-    void adjustLimit(long lagNanos, long waitNanos) {
-        boolean isBehind = hasOwnerRefused || waitNanos > START_WAIT;
-        hasOwnerRefused = false;
-        if (limit == 0) {
-            laggingCheckCount = lagNanos > START_LAG && isBehind ? laggingCheckCount + 1 : 0;
-            if (laggingCheckCount < CHECKS_BEFORE_START) return;
-            if (taskCountByShard.length == 0) taskCountByShard = new int[shardCount];
-            laggingCheckCount = 0;
-            checkCountSinceRefusal = 0;
-            limit = 4 * minLimit;
-        } else if (lagNanos > TARGET_LAG) {
-            limit = Math.max(minLimit, limit - limit / 8);
-        } else if (checkCountSinceRefusal++ == 0) {
-            limit += limit / 8;
-        } else if (checkCountSinceRefusal > CHECKS_WITHOUT_REFUSAL_BEFORE_END) {
-            limit = 0;
+    void recordResponse(ShardRequest request, ShardResponse response) {
+        boolean isRefused = response.getIsQueueThrottled();
+        if (isRefused) partitionsById.computeIfAbsent(getPartitionId(request), id -> new ThrottledPartition());
+        ThrottledPartition partition = findPartition(request);
+        if (partition == null) return;
+        double permitsPerTask = PERMITS_PER_ACCEPTED_TASK;
+        if (isRefused) {
+            partition.checkCountSinceOwnerRefusal = 0;
+            partition.checkCountSinceRefusal = 0;
+            permitsPerTask = PERMITS_PER_REFUSED_TASK;
+        } else if (partition.checkCountSinceOwnerRefusal >= CHECKS_BEFORE_RECOVERY) {
+            permitsPerTask = PERMITS_PER_TASK_IN_RECOVERY;
         }
+        partition.permits += permitsPerTask * request.getQueueIdsCount();
     }
 
-    private void addTasks(int shard, int delta) {
-        if (taskCountByShard[shard] == 0) activeShardCount++;
-        taskCountByShard[shard] += delta;
-        if (taskCountByShard[shard] == 0) activeShardCount--;
-        taskCount += delta;
+    /** Call every 100 ms. Each partition gets one permit, because it may have no enqueue in flight that could earn one. */
+    void runCheck() {
+        partitionsById.values().removeIf(partition -> {
+            partition.permits++;
+            partition.checkCountSinceOwnerRefusal++;
+            return ++partition.checkCountSinceRefusal > CHECKS_WITHOUT_REFUSAL_BEFORE_END;
+        });
+    }
+
+    private @Nullable ThrottledPartition findPartition(ShardRequest request) {
+        if (partitionsById.isEmpty() || Enqueues.countTasks(request.getRequest()) == 0) return null;
+        return partitionsById.get(getPartitionId(request));
+    }
+
+    private static PartitionId getPartitionId(ShardRequest request) {
+        return new PartitionId(request.getQueueIds(0), request.getShard());
     }
 }

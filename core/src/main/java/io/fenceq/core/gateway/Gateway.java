@@ -15,6 +15,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.membership.ClusterSnapshot;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -45,6 +46,7 @@ public final class Gateway implements Role {
     private final Context context;
     private final FrameWriter.Outbox outbox;
     private final Admission admission;
+    private final QueueShares queueShares;
     private final QueueRequests queueRequests;
     private final TaskRequests taskRequests;
     private final TaskListings taskListings;
@@ -72,6 +74,7 @@ public final class Gateway implements Role {
         this.context = context;
         nextCallId = context.random.nextInt();
         outbox = new FrameWriter.Outbox(context);
+        queueShares = new QueueShares(context.options.maxPendingEnqueues());
         admission = new Admission(
                 context, "the gateway", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         validator = new RequestValidator(context);
@@ -123,7 +126,7 @@ public final class Gateway implements Role {
     private Runnable admitRequest(Principal principal, Request request, Consumer<Response> callback) {
         Problem problem = Permissions.findProblem(principal, request);
         if (problem == null) problem = validator.findProblem(request);
-        if (problem != null || !admission.hasCapacity(request)) {
+        if (problem != null || !admission.hasCapacity(request) || !queueShares.hasCapacity(request)) {
             callback.accept(
                     problem == null
                             ? admission.createRefusal()
@@ -131,15 +134,17 @@ public final class Gateway implements Role {
             return () -> {};
         }
         admission.add(request);
+        queueShares.add(request);
         long startNanos = context.getNanos();
         Consumer<Response> admittedCallback = response -> {
             recordLatency(request, startNanos);
             admission.remove(request);
+            queueShares.remove(request);
             callback.accept(response);
         };
         if (request.hasLeaseTasks()) return polls.leaseTasks(principal, request.getLeaseTasks(), admittedCallback);
         var call = new Call(context, principal, nextCallId, admittedCallback);
-        nextCallId += Math.max(1, Admission.countEnqueues(request));
+        nextCallId += Math.max(1, Enqueues.countTasks(request));
         startCall(call, request);
         return () -> {};
     }

@@ -32,9 +32,8 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     private final Router router;
     private final FrameWriter<GatewayFrame, GatewayFrame.Builder> writer;
     private final Map<Long, Router.Step> stepsById = new LinkedHashMap<>();
-    private final EnqueueThrottle throttle;
+    private final EnqueueThrottle throttle = new EnqueueThrottle();
     private final Response refusal;
-    private long ownerLagNanos;
     private int silentCheckCount;
     private int idleCheckCount;
     private boolean hasReceivedFrame;
@@ -43,12 +42,7 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     OwnerLink(Router router, Member member, PeerConnector peers) {
         this.router = router;
         incarnation = member.incarnation();
-        throttle =
-                new EnqueueThrottle(router.context.layout.getShardCount(), router.context.options.maxPendingEnqueues());
-        refusal = Problems.createResponse(
-                ErrorCode.OVERLOADED,
-                "broker " + router.context.nodeName + " or the owner " + member.name()
-                        + " is saturated, and serves completions before further enqueues");
+        refusal = Problems.createResponse(ErrorCode.OVERLOADED, "the owner " + member.name() + " is overloaded");
         writer = new FrameWriter<>(router.outbox, peers.connect(member, this), GatewayFrame.newBuilder());
         writer.append()
                 .setGatewayId(router.membership.getIncarnation() + router.gatewayIndex)
@@ -80,14 +74,13 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         hasReceivedFrame = true;
         silentCheckCount = 0;
         idleCheckCount = 0;
-        ownerLagNanos = frame.getLagNanos();
         router.observeViewVersion(frame.getViewVersion());
         router.listener.onHandOuts(this, frame);
         for (ShardResponse response : frame.getResponsesList()) {
             Router.Step step = stepsById.remove(response.getId());
-            throttle.release(response.getId());
-            if (response.getResponse().getProblem().getCode() == ErrorCode.OVERLOADED) throttle.recordOwnerRefusal();
-            if (step != null) router.handleResponse(step, response);
+            if (step == null) continue;
+            throttle.recordResponse(step.request, response);
+            router.handleResponse(step, response);
         }
         router.listener.onAnnouncements(this, frame);
     }
@@ -113,17 +106,11 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         List<Router.Step> expiredSteps = new ArrayList<>();
         stepsById.values().removeIf(step -> step.call.deadlineNanos <= nowNanos && expiredSteps.add(step));
         for (Router.Step step : expiredSteps) {
-            throttle.release(step.request.getId());
             step.call.isInDoubt = true;
             Router.failStep(step);
         }
         boolean isIdle = stepsById.isEmpty() && pullsById.isEmpty() && pollsByProbeId.isEmpty();
-        long waitNanos = stepsById.isEmpty()
-                ? 0
-                : nowNanos - stepsById.values().iterator().next().call.getStartNanos();
-        // The owner's last report is outdated once nothing more is expected from it.
-        if (isIdle) ownerLagNanos = 0;
-        throttle.adjustLimit(Math.max(ownerLagNanos, router.context.timers.getLagNanos()), waitNanos);
+        throttle.runCheck();
         if (isIdle && silentCheckCount == 0 && ++idleCheckCount < IDLE_CHECKS_BEFORE_PING) return;
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount == SILENT_CHECKS_BEFORE_CLOSE) close();

@@ -24,7 +24,11 @@ import java.util.function.Consumer;
 final class RequestPipeline<O, R> {
     private static final long MAX_BACKOFF = 250 * MILLISECOND;
     private static final long DEADLINE_WITHOUT_BUDGET = 100 * MILLISECOND;
+    private static final long MAX_LATE_LATENCY = 500 * MILLISECOND;
     private static final long NANOS_PER_BYTE = 10;
+    // A large request is a sign of a saturated or cold store, which its resending would burden further.
+    private static final long LARGE_REQUEST_BYTES = 32 << 10;
+    private static final long NANOS_PER_EXCESS_BYTE = 400;
     private static final double RETRIES_PER_SUCCESS = 0.5;
     private static final double MAX_RETRY_BUDGET = 16;
     private static final int MAX_BATCH_BYTES_PER_STALLED_BYTE = 4;
@@ -100,6 +104,7 @@ final class RequestPipeline<O, R> {
     private double retryBudget = MAX_RETRY_BUDGET;
     private int consecutiveOverdueCount;
     private long sentCount;
+    private long lateLatencyNanos;
     // Whether operations did not fit into the last request.
     private boolean isBacklogged;
 
@@ -145,11 +150,13 @@ final class RequestPipeline<O, R> {
     }
 
     private void send(Request<O, R> request) {
-        long baseNanos = Math.max(kind.minDeadlineNanos(), 2 * (long) medianNanos) + request.byteCount * NANOS_PER_BYTE;
+        long baseNanos = Math.max(kind.minDeadlineNanos(), 2 * (long) medianNanos)
+                + request.byteCount * NANOS_PER_BYTE
+                + Math.max(0, request.byteCount - LARGE_REQUEST_BYTES) * NANOS_PER_EXCESS_BYTE;
         long backoffNanos = Math.min(baseNanos << Math.min(consecutiveOverdueCount, 8), MAX_BACKOFF);
         request.number = sentCount++;
         request.sentNanos = context.getNanos();
-        request.deadlineNanos = request.sentNanos + Math.max(baseNanos, backoffNanos);
+        request.deadlineNanos = request.sentNanos + Math.max(Math.max(baseNanos, backoffNanos), 2 * lateLatencyNanos);
         inFlight.add(request);
         deadlineTimer.scheduleBy(request.deadlineNanos);
         context.metrics.increment(kind.requestCounter());
@@ -185,11 +192,27 @@ final class RequestPipeline<O, R> {
         retryBudget = Math.min(MAX_RETRY_BUDGET, retryBudget + RETRIES_PER_SUCCESS);
         int index = inFlight.indexOf(request);
         if (index >= 0) inFlight.remove(index);
+        recordLateness(index < 0, latencyNanos);
         for (; kind.isAnsweredInOrder() && index > 0 && retryBudget >= 1; index--) markOverdue(inFlight.get(0));
         if (!stalled.isEmpty()) stalled.removeIf(other -> other.number < request.number);
         consecutiveOverdueCount = 0;
         deadlineTimer.cancel();
         for (Request<O, R> other : inFlight) deadlineTimer.scheduleBy(other.deadlineNanos);
+    }
+
+    /**
+     * An answer to an overdue request shows a store that is slow rather than one that loses requests. Resending the
+     * requests behind it would lengthen its queue, and make more of them overdue.
+     */
+    private void recordLateness(boolean wasOverdue, long latencyNanos) {
+        if (!wasOverdue) {
+            lateLatencyNanos = lateLatencyNanos * 9 / 10;
+            return;
+        }
+        lateLatencyNanos = Math.min(latencyNanos, MAX_LATE_LATENCY);
+        for (Request<O, R> other : inFlight) {
+            other.deadlineNanos = Math.max(other.deadlineNanos, context.getNanos() + lateLatencyNanos);
+        }
     }
 
     private void expireRequests() {

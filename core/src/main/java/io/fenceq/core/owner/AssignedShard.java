@@ -11,6 +11,7 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.QueuePartition;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.ShardListener;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.Request;
 import java.util.ArrayDeque;
 import java.util.Set;
@@ -57,6 +58,20 @@ final class AssignedShard implements ShardListener {
     }
 
     void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        if (isOpen() && Enqueues.countTasks(request.getRequest()) > 0) {
+            owner.enqueues.getScheduler(id).submit(request, responder, this::startEnqueue);
+        } else {
+            admitRequest(request, responder);
+        }
+    }
+
+    /** The shard may have closed while the enqueue waited. */
+    private void startEnqueue(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+        if (isOpen()) admitRequest(request, responder);
+        else responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
+    }
+
+    private void admitRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         Request clientRequest = request.getRequest();
         Admission limit = admission.hasCapacity(clientRequest) ? owner.admission : admission;
         if (!limit.hasCapacity(clientRequest)) {

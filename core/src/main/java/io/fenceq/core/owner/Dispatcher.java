@@ -21,21 +21,24 @@ final class Dispatcher {
     private static final long MAX_STANDING_TIME = 5 * SECOND;
 
     private static final int RESERVED_LEASE_SHARES = 256;
+    private static final int MIN_BACKLOG = 64;
 
     final Context context;
 
     private final ShardResources resources;
+    private final EnqueueSchedulers enqueues;
     private final SubscriptionIndex index = new SubscriptionIndex();
     private final Map<List<String>, Subscription> subscriptionsBySelectors = new LinkedHashMap<>();
     private final ArrayDeque<Subscription> changedSubscriptions = new ArrayDeque<>();
-    // Subscriptions with credits and ready tasks, held back by maxLeases or maxPendingBytes.
+    // Subscriptions with credits and ready tasks, held back by a limit.
     private final Set<Subscription> throttledSubscriptions = new LinkedHashSet<>();
     private final Timers.Timer standingPullTimer;
     private final Announcer.PullTimeout pullTimeout = new Announcer.PullTimeout();
     private int reservedCount;
     private long reservedBytes;
 
-    Dispatcher(Context context, ShardResources resources) {
+    Dispatcher(Context context, ShardResources resources, EnqueueSchedulers enqueues) {
+        this.enqueues = enqueues;
         this.context = context;
         this.resources = resources;
         standingPullTimer = context.timers.create(this::returnOldPulls);
@@ -150,7 +153,7 @@ final class Dispatcher {
         while (!subscription.pulls.isEmpty()) {
             QueuePartition partition = subscription.findReadyPartition();
             if (partition == null) break;
-            if (!hasCapacity() || exceedsLeaseShare(partition)) {
+            if (!hasCapacity() || exceedsLeaseShare(partition) || exceedsBacklogLimit(partition)) {
                 subscription.readyPartitions.remove(partition);
                 subscription.readyPartitions.add(partition);
                 throttledSubscriptions.add(subscription);
@@ -195,6 +198,12 @@ final class Dispatcher {
         int maxLeases = context.options.maxLeases();
         return resources.getLeaseCount() >= maxLeases - maxLeases / 4
                 && partition.countTasks(TaskState.LEASED) > maxLeases / RESERVED_LEASE_SHARES;
+    }
+
+    /** A backlog drains within twice the limit of the enqueues, so it shrinks but does not delay other queues. */
+    private boolean exceedsBacklogLimit(QueuePartition partition) {
+        return partition.countTasks(TaskState.READY) > MIN_BACKLOG
+                && reservedCount >= enqueues.getHandOutLimit(partition.getShardId());
     }
 
     private void markChanged(Subscription subscription) {

@@ -47,9 +47,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
     }
 
     OwnerFrame.Builder append(int bytes) {
-        return writer.append(bytes)
-                .setViewVersion(owner.membership.getView().version())
-                .setLagNanos(owner.context.timers.getLagNanos());
+        return writer.append(bytes).setViewVersion(owner.membership.getView().version());
     }
 
     List<Long> getUnreachablePeers() {

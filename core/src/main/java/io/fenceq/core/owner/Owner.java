@@ -43,6 +43,7 @@ public final class Owner {
     final ShardResources resources;
     final Dispatcher dispatcher;
     final Admission admission;
+    final EnqueueSchedulers enqueues;
     final FrameWriter.Outbox outbox;
 
     private final Map<Integer, AssignedShard> shardsById = new LinkedHashMap<>();
@@ -60,7 +61,8 @@ public final class Owner {
         this.pipelines = pipelines;
         this.membership = membership;
         resources = new ShardResources(context, pipelines);
-        dispatcher = new Dispatcher(context, resources);
+        enqueues = new EnqueueSchedulers(context);
+        dispatcher = new Dispatcher(context, resources, enqueues);
         admission = new Admission(
                 context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         outbox = new FrameWriter.Outbox(context);
@@ -75,6 +77,7 @@ public final class Owner {
     }
 
     public void flush() {
+        enqueues.startWaitingEnqueues();
         dispatcher.dispatchTasks();
         outbox.flush();
     }

@@ -61,6 +61,10 @@ public final class QueuePartition extends Row {
         return getDescriptor().getStatus() == QueueDescriptor.Status.DELETED;
     }
 
+    public int getShardId() {
+        return shard.getId();
+    }
+
     public long getQueueId() {
         return descriptor.getQueueId();
     }

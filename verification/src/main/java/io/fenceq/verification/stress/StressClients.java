@@ -26,7 +26,7 @@ final class StressClients implements AutoCloseable {
     private final List<FenceqClient> clients = new ArrayList<>();
 
     StressClients(List<String> addresses, Duration callTimeout) {
-        resources = ClientResources.create(addresses.size());
+        resources = ClientResources.create(CLIENTS_PER_BROKER * addresses.size());
         ClientOptions options =
                 ClientOptions.of(addresses).withResources(resources).withCallTimeout(callTimeout);
         for (int index = 0; index < CLIENTS_PER_BROKER * addresses.size(); index++) {

@@ -1,0 +1,202 @@
+package io.fenceq.core.owner;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+
+/**
+ * The number of enqueues that an owner works on at once. It follows their latency, which includes the wait for the core
+ * thread, the network and the store, and keeps the queueing part of that latency short. See journal/overload.md.
+ *
+ * <p>A slow disk or a long round trip raises latency too, and a lower limit would then only cost throughput. So when the
+ * limit keeps enqueues waiting, a probe withholds most of them and measures the base latency. The targets are relative to
+ * it, and the owner is overloaded only once a probe has shown that the excess latency is queueing.
+ */
+final class ConcurrencyLimit {
+    /** The latency at which a limit stays constant. */
+    private record Target(double baseFactor, long delayNanos) {
+        double computeNanos(double baseNanos) {
+            return baseFactor * baseNanos + delayNanos;
+        }
+    }
+
+    private static final Target NORMAL = new Target(2.5, 40 * MILLISECOND);
+    private static final Target OVERLOADED = new Target(2.5, 10 * MILLISECOND);
+    private static final Target ISOLATING = new Target(1.2, 1 * MILLISECOND);
+
+    private static final long MIN_SAMPLE_INTERVAL = 20 * MILLISECOND;
+    private static final double MIN_ADJUSTMENT = 0.25;
+    private static final double MAX_ADJUSTMENT = 2;
+    private static final double MAX_OVERLOADED_ADJUSTMENT = 1.25;
+
+    /** Added at each adjustment, so that owners that share a store converge on equal limits. */
+    private static final int INCREMENT = 4;
+
+    // The weights of a sample in moving averages. Between probes, the base follows the lowest recent latencies.
+    private static final double BASE_FALL_WEIGHT = 0.25;
+    private static final double BASE_RISE_WEIGHT = 0.01;
+    private static final double THROUGHPUT_WEIGHT = 0.1;
+
+    // Probes start at multiples of these wall-clock periods, so that owners that share a store relieve it together.
+    private static final long CHECK_PERIOD_MILLIS = 250;
+    private static final int CHECKS_PER_OVERLOADED_PROBE = 16;
+    private static final int FIRST_PROBE_DIVISOR = 16;
+    private static final int OVERLOADED_PROBE_DIVISOR = 4;
+    private static final int MIN_PROBE_LIMIT = 16;
+
+    // After a pause of the store or of this process, the owner has as long again to catch up.
+    private static final long MIN_PAUSE = 500 * MILLISECOND;
+    private static final long MAX_CATCH_UP = 3 * SECOND;
+
+    /** Overload ends after this long without a waiting enqueue. */
+    private static final long RECOVERY_TIME = SECOND;
+
+    private enum ProbeState {
+        NONE,
+        DRAINING,
+        MEASURING
+    }
+
+    private final Context context;
+    private final int maxLimit;
+    private final int idleLimit;
+    private double limit;
+    private double backlogLimit;
+    private double backlogTasksPerNano;
+    private double baseNanos;
+    private double latencyNanos;
+    private boolean isOverloaded;
+    private long lastWaitNanos;
+
+    private ProbeState probeState = ProbeState.NONE;
+    private double probeNanos;
+    private long catchUpEndNanos;
+    private long checkIndex;
+    private int waitingCountAtCheck;
+    private double limitAtCheck;
+
+    // The current sample holds the enqueues that started after the last adjustment.
+    private long sampleStartNanos;
+    private long sampleSumNanos;
+    private int sampleCount;
+
+    ConcurrencyLimit(Context context, int maxLimit) {
+        this.context = context;
+        this.maxLimit = Math.max(1, maxLimit);
+        idleLimit = Math.max(1, maxLimit / 8);
+        limit = idleLimit;
+        backlogLimit = idleLimit;
+    }
+
+    /** Returns the limit of the enqueues that have not waited. */
+    int getLimit() {
+        return (int) limit;
+    }
+
+    /** Returns the limit of those that have. It is lower during a probe, and while a flooded queue is isolated. */
+    int getBacklogLimit() {
+        if (probeState == ProbeState.NONE) return (int) backlogLimit;
+        double probeLimit = backlogLimit / (isOverloaded ? OVERLOADED_PROBE_DIVISOR : FIRST_PROBE_DIVISOR);
+        return (int) Math.min(backlogLimit, Math.max(MIN_PROBE_LIMIT, probeLimit));
+    }
+
+    boolean isOverloaded() {
+        return isOverloaded;
+    }
+
+    /** Returns about how many waiting enqueues start in {@code periodNanos}. */
+    long estimateThroughput(long periodNanos) {
+        return (long) Math.max(backlogLimit, backlogTasksPerNano * periodNanos);
+    }
+
+    /** Returns whether the sample is complete, so that {@link #adjustLimits} is due. */
+    boolean recordLatency(long startNanos, long nowNanos, int taskCount) {
+        long taskNanos = nowNanos - startNanos;
+        if (taskNanos > Math.max(MIN_PAUSE, 8 * latencyNanos))
+            catchUpEndNanos = nowNanos + Math.min(taskNanos, MAX_CATCH_UP);
+        if (startNanos < sampleStartNanos) return false;
+        sampleSumNanos += taskCount * taskNanos;
+        sampleCount += taskCount;
+        return nowNanos - sampleStartNanos >= MIN_SAMPLE_INTERVAL + 1.25 * sampleSumNanos / sampleCount;
+    }
+
+    /** Call when the number of running enqueues that had waited has fallen. */
+    void recordBacklogCount(int count) {
+        if (probeState != ProbeState.DRAINING || count > getBacklogLimit()) return;
+        probeState = ProbeState.MEASURING;
+        probeNanos = Double.MAX_VALUE;
+        startSample();
+    }
+
+    /** {@code isIsolating} says that one queue is flooded while other queues are served. */
+    void adjustLimits(int waitingCount, boolean isIsolating) {
+        long nowNanos = context.getNanos();
+        double sampleNanos = Math.max(1.0, (double) sampleSumNanos / sampleCount);
+        double meanConcurrency = sampleSumNanos / Math.max(sampleNanos, nowNanos - sampleStartNanos - sampleNanos);
+        startSample();
+        if (waitingCount > 0) lastWaitNanos = nowNanos;
+        if (probeState == ProbeState.MEASURING) continueProbe(sampleNanos, isIsolating);
+        else if (probeState == ProbeState.NONE) {
+            latencyNanos = sampleNanos;
+            if (nowNanos - lastWaitNanos > RECOVERY_TIME) isOverloaded = false;
+            if (sampleNanos < baseNanos) baseNanos += BASE_FALL_WEIGHT * (sampleNanos - baseNanos);
+            else if (waitingCount == 0 && !isOverloaded) baseNanos += BASE_RISE_WEIGHT * (sampleNanos - baseNanos);
+            backlogTasksPerNano += THROUGHPUT_WEIGHT * (backlogLimit / sampleNanos - backlogTasksPerNano);
+
+            // An unused limit falls, so that a sudden flood finds it near a concurrency that is known to work.
+            double ceiling = Math.min(maxLimit, Math.max(0.9 * limit, idleLimit + 2 * meanConcurrency));
+            Target target = isOverloaded && !isIsolating ? OVERLOADED : NORMAL;
+            limit = Math.min(ceiling, computeLimit(limit, target));
+            backlogLimit =
+                    Math.min(limit, computeLimit(backlogLimit, isOverloaded && isIsolating ? ISOLATING : target));
+            startProbeIfDue(waitingCount);
+        }
+    }
+
+    /** Latency is at most proportional to the limit, and the root damps the delay of the feedback. */
+    private double computeLimit(double oldLimit, Target target) {
+        double adjustment = Math.sqrt(target.computeNanos(baseNanos) / latencyNanos);
+        double maxAdjustment = isOverloaded ? MAX_OVERLOADED_ADJUSTMENT : MAX_ADJUSTMENT;
+        return oldLimit * Math.max(MIN_ADJUSTMENT, Math.min(adjustment, maxAdjustment)) + INCREMENT;
+    }
+
+    /** An owner that is catching up after a pause, or whose limit is still rising, needs no probe. */
+    private void startProbeIfDue(int waitingCount) {
+        long index = context.getWallMillis() / CHECK_PERIOD_MILLIS;
+        if (index == checkIndex) return;
+        boolean isDue = isOverloaded
+                ? index / CHECKS_PER_OVERLOADED_PROBE != checkIndex / CHECKS_PER_OVERLOADED_PROBE
+                : waitingCountAtCheck > 0 && waitingCount >= 0.9 * waitingCountAtCheck && limit < 1.1 * limitAtCheck;
+        if (isDue && waitingCount > 0 && context.getNanos() >= catchUpEndNanos) probeState = ProbeState.DRAINING;
+        checkIndex = index;
+        waitingCountAtCheck = waitingCount;
+        limitAtCheck = limit;
+    }
+
+    /** The hand-outs and completions of earlier enqueues take a while to end, so a probe lasts while latency falls. */
+    private void continueProbe(double sampleNanos, boolean isIsolating) {
+        boolean isFalling = sampleNanos < 0.75 * probeNanos && sampleNanos > 1.5 * baseNanos;
+        probeNanos = sampleNanos;
+        if (isFalling) return;
+        probeState = ProbeState.NONE;
+        waitingCountAtCheck = 0;
+        boolean wasBaseTooLow = sampleNanos > NORMAL.computeNanos(baseNanos) / 2;
+        // A later probe leaves some queueing, which would raise the tight target of an isolation each time.
+        if (!isOverloaded || !isIsolating || sampleNanos < baseNanos || sampleNanos > 2 * baseNanos)
+            baseNanos = sampleNanos;
+        if (!isOverloaded && wasBaseTooLow) {
+            limit = Math.max(limit, idleLimit);
+            backlogLimit = limit;
+            catchUpEndNanos = context.getNanos() + Math.min((long) (20 * sampleNanos), MAX_CATCH_UP);
+        } else {
+            isOverloaded = true;
+        }
+    }
+
+    private void startSample() {
+        sampleStartNanos = context.getNanos();
+        sampleSumNanos = 0;
+        sampleCount = 0;
+    }
+}

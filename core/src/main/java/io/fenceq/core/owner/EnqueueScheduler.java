@@ -1,0 +1,208 @@
+package io.fenceq.core.owner;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.CoreMetrics;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/**
+ * Decides when an owner starts an enqueue, so that waiting happens here, in fair order and before any work is spent,
+ * rather than in the core thread and the store, where it would delay completions and all queues.
+ *
+ * <p>An enqueue starts at once if its queue has none waiting and the {@link ConcurrencyLimit} allows it. The others wait
+ * and start round-robin by queue, within a second limit of the same size. So a flooded queue soon has enqueues waiting,
+ * and leaves the first limit to the other queues. Once too many wait, the queues with the most are refused.
+ */
+final class EnqueueScheduler {
+    /** How long the enqueues of an overloaded owner wait, at the current throughput. */
+    private static final long OVERLOADED_WAIT = 200 * MILLISECOND;
+
+    private static final long MAX_OVERLOADED_WAIT = 600 * MILLISECOND;
+
+    /** Bridges the moments in which a second queue waits, or the sampled demand is low by chance. */
+    private static final long MIN_ISOLATION = 500 * MILLISECOND;
+
+    /** Well within the gateway's deadline, so that the client learns that the enqueue was not applied. */
+    private static final long MAX_WAIT = 3 * SECOND;
+
+    /** This much payload takes about as long as one more task. */
+    private static final int BYTES_PER_TASK = 2 << 10;
+
+    /** An enqueue from its arrival, and its responder once it has started. */
+    private final class Enqueue implements Consumer<ShardResponse.Builder> {
+        final ShardRequest request;
+        final Consumer<ShardResponse.Builder> responder;
+        final BiConsumer<ShardRequest, Consumer<ShardResponse.Builder>> handler;
+        final int weight;
+        long sinceNanos = context.getNanos();
+        boolean hasWaited;
+
+        Enqueue(
+                ShardRequest request,
+                Consumer<ShardResponse.Builder> responder,
+                BiConsumer<ShardRequest, Consumer<ShardResponse.Builder>> handler) {
+            this.request = request;
+            this.responder = responder;
+            this.handler = handler;
+            weight = request.getQueueIdsCount() + request.getRequest().getSerializedSize() / BYTES_PER_TASK;
+        }
+
+        @Override
+        public void accept(ShardResponse.Builder response) {
+            // A rejection or an error may not have reached the store.
+            finishEnqueue(
+                    this, response.hasResponse() && !response.getResponse().hasProblem());
+            responder.accept(response);
+        }
+    }
+
+    private static final class WaitingQueue {
+        final long queueId;
+        final ArrayDeque<Enqueue> enqueues = new ArrayDeque<>();
+        int weight;
+
+        WaitingQueue(long queueId) {
+            this.queueId = queueId;
+        }
+    }
+
+    private final Context context;
+    private final IntSupplier ownerWaitingWeight;
+    private final ConcurrencyLimit limit;
+    private final Map<Long, WaitingQueue> queuesById = new HashMap<>();
+    private final ArrayDeque<WaitingQueue> rotation = new ArrayDeque<>();
+    private final FloodDetector floodDetector = new FloodDetector();
+    private final Timers.Timer expiryTimer;
+    private int immediateWeight;
+    private int releasedWeight;
+    private int waitingWeight;
+    private long lastImmediateNanos;
+    private long isolationEndNanos;
+
+    EnqueueScheduler(Context context, IntSupplier ownerWaitingWeight) {
+        this.ownerWaitingWeight = ownerWaitingWeight;
+        this.context = context;
+        limit = new ConcurrencyLimit(context, context.options.maxPendingEnqueues() / 8);
+        expiryTimer = context.timers.create(this::expireEnqueues);
+    }
+
+    /** Passes {@code request} and a responder to {@code handler}, now or later, or refuses it. */
+    void submit(
+            ShardRequest request,
+            Consumer<ShardResponse.Builder> responder,
+            BiConsumer<ShardRequest, Consumer<ShardResponse.Builder>> handler) {
+        var enqueue = new Enqueue(request, responder, handler);
+        WaitingQueue queue = rotation.isEmpty() ? null : queuesById.get(request.getQueueIds(0));
+        if (queue == null && immediateWeight < limit.getLimit()) {
+            immediateWeight += enqueue.weight;
+            lastImmediateNanos = enqueue.sinceNanos;
+            handler.accept(request, enqueue);
+            return;
+        }
+        floodDetector.recordArrival(request.getRequest(), enqueue.sinceNanos);
+        if (isFull(queue == null ? 0 : queue.weight)) {
+            refuse(enqueue);
+            return;
+        }
+        if (queue == null) {
+            queue = new WaitingQueue(request.getQueueIds(0));
+            queuesById.put(queue.queueId, queue);
+            rotation.add(queue);
+        }
+        queue.enqueues.add(enqueue);
+        queue.weight += enqueue.weight;
+        waitingWeight += enqueue.weight;
+        expiryTimer.scheduleBy(enqueue.sinceNanos + OVERLOADED_WAIT);
+    }
+
+    int getWaitingWeight() {
+        return waitingWeight;
+    }
+
+    int getBacklogLimit() {
+        return limit.getBacklogLimit();
+    }
+
+    void startWaitingEnqueues() {
+        while (!rotation.isEmpty() && releasedWeight < limit.getBacklogLimit()) {
+            WaitingQueue queue = rotation.remove();
+            Enqueue enqueue = removeFirst(queue);
+            if (!queue.enqueues.isEmpty()) rotation.add(queue);
+            floodDetector.recordStart(enqueue.request.getRequest());
+            enqueue.hasWaited = true;
+            enqueue.sinceNanos = context.getNanos();
+            releasedWeight += enqueue.weight;
+            enqueue.handler.accept(enqueue.request, enqueue);
+        }
+    }
+
+    /** Beyond the capacity, there is room only for queues with clearly fewer waiting enqueues than the average. */
+    private boolean isFull(long queueWeight) {
+        int maxWeight = context.options.maxPendingEnqueues();
+        long capacity = Math.max(1, maxWeight / 2);
+        if (limit.isOverloaded()) capacity = Math.min(capacity, limit.estimateThroughput(OVERLOADED_WAIT));
+        if (ownerWaitingWeight.getAsInt() >= maxWeight) return true;
+        if (waitingWeight < capacity) return false;
+        return rotation.size() >= capacity || queueWeight * rotation.size() >= waitingWeight - waitingWeight / 4;
+    }
+
+    private void finishEnqueue(Enqueue enqueue, boolean isCommitted) {
+        if (enqueue.hasWaited) releasedWeight -= enqueue.weight;
+        else immediateWeight -= enqueue.weight;
+        limit.recordBacklogCount(releasedWeight);
+        long nowNanos = context.getNanos();
+        if (isCommitted && limit.recordLatency(enqueue.sinceNanos, nowNanos, enqueue.weight)) {
+            if (floodDetector.checkFlooded(nowNanos)
+                    && isOneQueueDominant()
+                    && nowNanos - lastImmediateNanos < SECOND) {
+                isolationEndNanos = nowNanos + MIN_ISOLATION;
+            }
+            limit.adjustLimits(waitingWeight, nowNanos < isolationEndNanos);
+        }
+    }
+
+    private boolean isOneQueueDominant() {
+        return rotation.stream().anyMatch(queue -> queue.weight > 0.9 * waitingWeight);
+    }
+
+    private Enqueue removeFirst(WaitingQueue queue) {
+        Enqueue enqueue = queue.enqueues.remove();
+        queue.weight -= enqueue.weight;
+        waitingWeight -= enqueue.weight;
+        if (queue.enqueues.isEmpty()) queuesById.remove(queue.queueId);
+        return enqueue;
+    }
+
+    private void expireEnqueues() {
+        long oldestNanos = context.getNanos() - (limit.isOverloaded() ? MAX_OVERLOADED_WAIT : MAX_WAIT);
+        for (WaitingQueue queue : rotation) {
+            while (!queue.enqueues.isEmpty() && queue.enqueues.element().sinceNanos <= oldestNanos) {
+                refuse(removeFirst(queue));
+            }
+        }
+        rotation.removeIf(queue -> queue.enqueues.isEmpty());
+        if (!rotation.isEmpty()) expiryTimer.scheduleWithin(OVERLOADED_WAIT);
+    }
+
+    private void refuse(Enqueue enqueue) {
+        context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
+        enqueue.responder.accept(ShardResponse.newBuilder()
+                .setIsQueueThrottled(true)
+                .setResponse(Problems.createResponse(
+                        ErrorCode.OVERLOADED,
+                        "the owner " + context.nodeName + " has too many waiting enqueues: waitingCount="
+                                + waitingWeight + ", concurrencyLimit=" + limit.getLimit())));
+    }
+}

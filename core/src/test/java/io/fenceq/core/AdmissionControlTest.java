@@ -1,0 +1,123 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.LoadModel.Load;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The owner's admission control against a modelled store. All rates and latencies are in virtual time. */
+class AdmissionControlTest {
+    private static final int CAPACITY = 5_000;
+
+    private final LoadModel model = new LoadModel(CAPACITY);
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1", "4, 1, 1", "300, 1, 1", "4, 3, 25"})
+    void completesMostOfItsCapacityAtThreeTimesCapacityAndRecovers(int queueCount, int minMillis, int maxMillis) {
+        model.setRoundTripMillis(minMillis, maxMillis);
+        Load load = model.addLoad("load", queueCount).startWorker();
+        load.tasksPerSecond = 3 * CAPACITY;
+        model.runSeconds(4);
+        model.runSeconds(5);
+        assertAtLeast(0.8 * 5 * CAPACITY, load.handOutCount);
+        assertAtMost(1_000, load.getDispatchP99Millis());
+
+        load.tasksPerSecond = CAPACITY / 2;
+        model.runSeconds(1);
+        model.runSeconds(1);
+        assertEquals(0, load.refusedCount);
+        assertAtMost(10 + 4 * maxMillis, load.getDispatchP99Millis());
+    }
+
+    @Test
+    void floodedQueueAtMostDoublesTheLatencyOfOtherQueues() {
+        model.setRoundTripMillis(3, 5);
+        Load others = model.addLoad("other", 6).startWorker();
+        Load flood = model.addLoad("flood", 1).startWorker();
+        others.tasksPerSecond = CAPACITY / 2;
+        model.runSeconds(2);
+        double p99Millis = others.getDispatchP99Millis();
+
+        flood.tasksPerSecond = 3 * CAPACITY;
+        model.runSeconds(3);
+        assertEquals(0, others.refusedCount);
+        model.runSeconds(5);
+        assertEquals(0, others.refusedCount);
+        assertAtMost(2 * p99Millis, others.getDispatchP99Millis());
+        assertAtLeast(0.1 * 5 * CAPACITY, flood.handOutCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 25", "40, 40", "30, 90"})
+    void refusesNothingBelowCapacityWhenTheStoreBecomesSlow(int minMillis, int maxMillis) {
+        Load load = model.addLoad("load", 4).startWorker(4_000);
+        load.tasksPerSecond = CAPACITY * 7 / 10;
+        model.runSeconds(1);
+        model.setRoundTripMillis(minMillis, maxMillis);
+        model.runSeconds(6);
+        assertEquals(0, load.refusedCount);
+        model.runSeconds(3);
+        assertEquals(0, load.refusedCount);
+        assertAtMost(6 * maxMillis, load.getDispatchP99Millis());
+    }
+
+    @Test
+    void refusesNothingAfterAStallOfTheStore() {
+        Load load = model.addLoad("load", 4).startWorker();
+        load.tasksPerSecond = CAPACITY * 3 / 10;
+        model.runSeconds(1);
+        model.stallStoreMillis(1_500);
+        model.runSeconds(5);
+        assertEquals(0, load.refusedCount);
+    }
+
+    /** The retries of a cold start must not keep a dominant queue throttled once the broker can carry it. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 25"})
+    void stopsRefusingOnceCapacityHasRisenAboveTheLoad(int minMillis, int maxMillis) {
+        model.setRoundTripMillis(minMillis, maxMillis);
+        Load others = model.addLoad("other", 2).startWorker();
+        Load load = model.addLoad("load", 1).startWorker();
+        model.setCapacity(CAPACITY / 5);
+        others.tasksPerSecond = 100;
+        load.tasksPerSecond = CAPACITY * 7 / 10;
+        load.isRetrying = true;
+        model.runSeconds(3);
+        assertAtLeast(1, load.refusedCount);
+
+        model.setCapacity(CAPACITY);
+        model.runSeconds(12);
+        model.runSeconds(2);
+        assertEquals(0, load.refusedCount);
+    }
+
+    @Test
+    void drainsABacklogWithoutRefusingOtherQueues() {
+        Load others = model.addLoad("other", 2).startWorker();
+        Load backlog = model.addLoad("backlog", 1);
+        backlog.tasksPerSecond = CAPACITY;
+        model.runSeconds(6);
+        assertEquals(0, backlog.refusedCount);
+
+        backlog.tasksPerSecond = 0;
+        others.tasksPerSecond = CAPACITY / 5;
+        backlog.startWorker(8_000);
+        model.runSeconds(2);
+        assertEquals(0, others.refusedCount);
+        model.runSeconds(3);
+        assertEquals(0, others.refusedCount);
+        assertAtLeast(0.5 * 3 * CAPACITY, backlog.handOutCount);
+        assertAtMost(200, others.getDispatchP99Millis());
+    }
+
+    private static void assertAtLeast(double minimum, double actual) {
+        assertTrue(actual >= minimum, "expected at least " + minimum + ", but was " + actual);
+    }
+
+    private static void assertAtMost(double maximum, double actual) {
+        assertTrue(actual <= maximum, "expected at most " + maximum + ", but was " + actual);
+    }
+}

@@ -1,0 +1,265 @@
+package io.fenceq.core;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import com.google.common.math.Quantiles;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.gateway.Gateway;
+import io.fenceq.core.shard.RowKeys;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.Subscription;
+import io.fenceq.store.Member;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.InMemoryCluster;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+
+/**
+ * One broker under an open-loop load, on a virtual clock. Its store is the bottleneck: one server that takes a fixed time
+ * per task row, behind a round trip. A task writes its row twice, or three times if it waits for a worker. A
+ * resent commit costs half.
+ */
+final class LoadModel implements Clock {
+    private static final long STEP_NANOS = MILLISECOND / 2;
+    private static final ByteString PAYLOAD = ByteString.copyFrom(new byte[256]);
+    private static final int SHARD_COUNT = 8;
+    private static final int SLOT_COUNT = 2_000;
+    private static final BrokerOptions OPTIONS =
+            new BrokerOptions(1 << 20, 1 << 20, 4, 1 << 20, 256, 4096, 100, 16_384, 64 << 20, 16_384, 1_000);
+
+    private record Event(long nanos, long id, Runnable action) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::id));
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Load> loads = new ArrayList<>();
+    private final long[] lastSequenceByShard = new long[SHARD_COUNT];
+    private final BrokerCore core;
+    private final Gateway gateway;
+    private long nowNanos;
+    private long nextId;
+    private long rowNanos;
+    private long roundTripNanos = MILLISECOND;
+    private long jitterNanos;
+    private long storeBusyUntilNanos;
+    private long lastReplyNanos;
+
+    LoadModel(int tasksPerSecond) {
+        setCapacity(tasksPerSecond);
+        Store connection = new InMemoryCluster(SHARD_COUNT).connect(Runnable::run);
+        Store store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
+            boolean isWrite = method.getName().equals("write");
+            if (!isWrite && !method.getName().equals("read")) return method.invoke(connection, arguments);
+            schedule(
+                    isWrite ? computeWriteDelay((List<?>) arguments[1]) : drawRoundTrip(),
+                    () -> invokeMethod(method, connection, arguments));
+            return null;
+        });
+        core = new BrokerCore(new Member("broker-0", 1, "", "", false), OPTIONS, this, random, store);
+        PeerConnector peers = (member, listener) -> {
+            throw new AssertionError("a single broker connected to " + member);
+        };
+        gateway = core.createGateways(
+                        action -> schedule(0, action),
+                        List.of(new GatewayThread(action -> schedule(0, action), this, peers, random)),
+                        (caller, request, response) -> {})
+                .get(0);
+        runSeconds(1);
+    }
+
+    @Override
+    public long getNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return nowNanos / MILLISECOND;
+    }
+
+    void setCapacity(int tasksPerSecond) {
+        rowNanos = SECOND / tasksPerSecond / 2;
+    }
+
+    void setRoundTripMillis(int minMillis, int maxMillis) {
+        roundTripNanos = minMillis * MILLISECOND;
+        jitterNanos = (maxMillis - minMillis) * MILLISECOND;
+    }
+
+    void stallStoreMillis(long millis) {
+        storeBusyUntilNanos = nowNanos + millis * MILLISECOND;
+    }
+
+    /** Creates queues that share a load, which starts at a rate of 0 and without a worker. */
+    Load addLoad(String name, int queueCount) {
+        for (int index = 0; index < queueCount; index++) {
+            Request.Builder request = Request.newBuilder();
+            request.getCreateQueueBuilder().setQueue(name + index).setOrderingGroup(name + index);
+            gateway.submit(Principal.ANONYMOUS, request.build(), response -> {});
+        }
+        runSeconds(1);
+        var load = new Load(name, queueCount);
+        loads.add(load);
+        return load;
+    }
+
+    /** Runs the loads, whose measurements then describe this period. */
+    void runSeconds(int seconds) {
+        for (Load load : loads) load.resetMeasurements();
+        for (long endNanos = nowNanos + seconds * SECOND; nowNanos < endNanos; nowNanos += STEP_NANOS) {
+            for (Load load : loads) load.enqueueDueTasks();
+            do {
+                while (hasDueEvent()) events.remove().action.run();
+                gateway.flush();
+                core.flush();
+            } while (hasDueEvent());
+        }
+    }
+
+    private boolean hasDueEvent() {
+        return !events.isEmpty() && events.element().nanos <= nowNanos;
+    }
+
+    private void schedule(long delayNanos, Runnable action) {
+        events.add(new Event(nowNanos + delayNanos, nextId++, action));
+    }
+
+    private long drawRoundTrip() {
+        return roundTripNanos + random.nextLong(jitterNanos + 1);
+    }
+
+    private long computeWriteDelay(List<?> operations) {
+        storeBusyUntilNanos = Math.max(storeBusyUntilNanos, nowNanos);
+        for (Object operation : operations) {
+            if (!(operation instanceof WriteOperation.Commit commit)) continue;
+            boolean isResent = commit.sequence() <= lastSequenceByShard[commit.shard()];
+            lastSequenceByShard[commit.shard()] = Math.max(lastSequenceByShard[commit.shard()], commit.sequence());
+            commit.mutations().forEach(new Mutations.Visitor() {
+                @Override
+                public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                    if (key[0] == RowKeys.TASK) storeBusyUntilNanos += isResent ? rowNanos / 2 : rowNanos;
+                }
+
+                @Override
+                public void delete(byte[] key) {}
+            });
+        }
+        lastReplyNanos = Math.max(lastReplyNanos, storeBusyUntilNanos + drawRoundTrip());
+        return lastReplyNanos - nowNanos;
+    }
+
+    private static void invokeMethod(Method method, Store store, Object[] arguments) {
+        try {
+            method.invoke(store, arguments);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("the store call failed", exception);
+        }
+    }
+
+    /** A producer, and a worker that completes each task at once. */
+    final class Load implements Link<ServerFrame> {
+        int tasksPerSecond;
+
+        /** Whether a refused enqueue is repeated after 1 to 2 s, as by an SDK without retry budget. */
+        boolean isRetrying;
+
+        int refusedCount;
+        int handOutCount;
+
+        private final String name;
+        private final int queueCount;
+        private final Map<String, Long> startNanosByTaskKey = new HashMap<>();
+        private final List<Long> dispatchNanos = new ArrayList<>();
+        private LinkListener<ClientFrame> stream;
+        private double dueTaskCount;
+
+        private Load(String name, int queueCount) {
+            this.name = name;
+            this.queueCount = queueCount;
+        }
+
+        Load startWorker(int slotCount) {
+            stream = gateway.acceptClient(Principal.ANONYMOUS, this);
+            stream.onFrame(ClientFrame.newBuilder()
+                    .setSubscription(
+                            Subscription.newBuilder().addQueues(name + "*").setSessionId(++nextId))
+                    .setCredits(slotCount)
+                    .build());
+            return this;
+        }
+
+        Load startWorker() {
+            return startWorker(SLOT_COUNT);
+        }
+
+        double getDispatchP99Millis() {
+            return Quantiles.percentiles().index(99).compute(dispatchNanos) / MILLISECOND;
+        }
+
+        @Override
+        public void send(ServerFrame frame) {
+            var reply = ClientFrame.newBuilder().setCredits(frame.getTasksCount());
+            for (LeasedTask task : frame.getTasksList()) {
+                handOutCount++;
+                dispatchNanos.add(nowNanos - startNanosByTaskKey.remove(task.getTaskKey()));
+                reply.addRequestsBuilder().getCompleteTaskBuilder().setReceipt(task.getReceipt());
+            }
+            frame.getResponsesList().forEach(response -> assertFalse(response.hasProblem(), response::toString));
+            schedule(0, () -> stream.onFrame(reply.build()));
+        }
+
+        @Override
+        public void close() {
+            throw new AssertionError("the broker closed the worker's stream");
+        }
+
+        private void resetMeasurements() {
+            refusedCount = 0;
+            handOutCount = 0;
+            dispatchNanos.clear();
+        }
+
+        private void enqueueDueTasks() {
+            dueTaskCount += (double) tasksPerSecond * STEP_NANOS / SECOND;
+            for (; dueTaskCount > 0; dueTaskCount += Math.log(1 - random.nextDouble())) {
+                Request.Builder request = Request.newBuilder();
+                request.getEnqueueTaskBuilder()
+                        .setQueue(name + random.nextInt(queueCount))
+                        .setTaskKey("task-" + nextId++)
+                        .setPayload(PAYLOAD);
+                enqueueTask(request.build());
+            }
+        }
+
+        private void enqueueTask(Request request) {
+            String taskKey = request.getEnqueueTask().getTaskKey();
+            startNanosByTaskKey.put(taskKey, nowNanos);
+            gateway.submit(Principal.ANONYMOUS, request, response -> {
+                if (!response.hasProblem()) return;
+                assertEquals(ErrorCode.OVERLOADED, response.getProblem().getCode());
+                refusedCount++;
+                startNanosByTaskKey.remove(taskKey);
+                if (isRetrying) schedule(random.nextLong(SECOND, 2 * SECOND), () -> enqueueTask(request));
+            });
+        }
+    }
+}

@@ -38,6 +38,8 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 final class ChaosCommand implements Callable<Integer> {
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(90);
+    private static final List<String> SOAK_SPARED_NODES = List.of("broker-0", "store-0");
+    private static final int SOAK_DELAY_FACTOR = 10;
 
     @Option(names = "--seed", paramLabel = "N", description = "Determines the faults and the load (default: random).")
     long seed = ThreadLocalRandom.current().nextInt(1_000_000);
@@ -54,6 +56,12 @@ final class ChaosCommand implements Callable<Integer> {
             description = "Use a temporary PostgreSQL primary and synchronous standby as the store. "
                     + LocalPostgres.BIN_VARIABLE + " must name the directory of initdb.")
     boolean usesPostgres;
+
+    @Option(
+            names = "--soak",
+            description = "Wait ten times as long between faults, and never end the processes of broker-0 and store-0,"
+                    + " so that a leak accumulates in them.")
+    boolean isSoak;
 
     @Option(names = "--workload", paramLabel = "FILE", description = "Instead of the built-in workload.")
     @Nullable
@@ -74,6 +82,7 @@ final class ChaosCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         report.checkWritable();
+        checkArgument(!isSoak || !usesPostgres, "--soak needs the built-in store, so it excludes --postgres");
         Workload workload = workloadOptions.applyRate(
                 workloadFile == null
                         ? WorkloadReader.readBuiltIn("chaos", workloadOptions.getOverrides())
@@ -106,7 +115,7 @@ final class ChaosCommand implements Callable<Integer> {
                 LoadRun.start(workload, RunOptions.of(chaosCluster.getClientAddresses(), seed, report::printLine))) {
             Thread.sleep(TimeUnit.SECONDS.toMillis(workload.warmupSeconds()));
             long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(workload.measuredSeconds());
-            var injector = new FaultInjector(chaosCluster, run);
+            var injector = new FaultInjector(chaosCluster, run, isSoak ? SOAK_SPARED_NODES : List.of());
             List<Thread> threads = Arrays.stream(FaultType.Layer.values())
                     .map(layer -> new Thread(() -> injectFaults(layer, injector, cluster, endNanos), "chaos-" + layer))
                     .toList();
@@ -141,7 +150,7 @@ final class ChaosCommand implements Callable<Integer> {
             Fault fault = schedule.createNextFault();
             Lock lock = fault.type().isExclusive() ? layerLock.writeLock() : layerLock.readLock();
             try {
-                Thread.sleep(fault.delayMillis());
+                Thread.sleep(fault.delayMillis() * (isSoak ? SOAK_DELAY_FACTOR : 1));
                 lock.lock();
                 try {
                     if (System.nanoTime() - endNanos > 0) {

@@ -33,9 +33,12 @@ final class FaultInjector {
     private final LoadRun run;
     private final List<String> brokers;
     private final List<String> stores;
+    private final List<String> sparedNodes;
     private int storeRestartCount;
 
-    FaultInjector(ChaosCluster chaosCluster, LoadRun run) {
+    /** No fault ends the process of one of {@code sparedNodes}, which holds at most one node of each role. */
+    FaultInjector(ChaosCluster chaosCluster, LoadRun run, List<String> sparedNodes) {
+        this.sparedNodes = sparedNodes;
         this.chaosCluster = chaosCluster;
         this.temporary = chaosCluster.getTemporaryCluster();
         this.cluster = temporary.getCluster();
@@ -50,6 +53,8 @@ final class FaultInjector {
         var random = new SplittableRandom(fault.seed());
         String broker = brokers.get(random.nextInt(brokers.size()));
         String store = stores.get(random.nextInt(stores.size()));
+        String killableBroker = replaceSparedNode(broker, brokers);
+        String killableStore = replaceSparedNode(store, stores);
         Direction oneWay = random.nextBoolean() ? Direction.OUTBOUND : Direction.INBOUND;
         long millis = fault.durationMillis();
         List<String> allNodes = Stream.concat(brokers.stream(), stores.stream()).toList();
@@ -60,7 +65,7 @@ final class FaultInjector {
             return;
         }
         switch (fault.type()) {
-            case KILL_BROKER -> killNodes(List.of(broker), millis);
+            case KILL_BROKER -> killNodes(List.of(killableBroker), millis);
             case PAUSE_BROKER -> pauseNode(broker, millis);
             case ISOLATE_BROKER -> cutNode(broker, allNodes, Direction.BOTH, millis);
             case CUT_BROKER_FROM_STORE_ONE_WAY -> cutNode(broker, stores, oneWay, millis);
@@ -70,27 +75,44 @@ final class FaultInjector {
                 if (database == null) restartBrokers();
                 else restartWithNextTimeoutRate(brokers);
             }
-            case KILL_BROKER_WITH_UNCOMMITTED_STATE -> killBrokerOnSlowStore(broker, millis);
+            case KILL_BROKER_WITH_UNCOMMITTED_STATE -> killBrokerOnSlowStore(killableBroker, millis);
             case KILL_WORKERS -> run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ false, random);
             case RESTART_WORKERS_GRACEFULLY ->
                 run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ true, random);
-            case KILL_STORE_LEADER -> killNodes(List.of(temporary.findStoreLeaderName()), millis);
+            case KILL_STORE_LEADER ->
+                killNodes(List.of(replaceSparedNode(temporary.findStoreLeaderName(), stores)), millis);
             case PAUSE_STORE_LEADER -> pauseNode(temporary.findStoreLeaderName(), millis);
             case ISOLATE_STORE_LEADER -> cutNode(temporary.findStoreLeaderName(), stores, Direction.BOTH, millis);
             case CUT_STORE_ONE_WAY -> cutNode(store, allNodes, oneWay, millis);
             case SLOW_DISKS -> slowDisks(excludeNode(stores, store), random, millis);
-            case FULL_DISK -> fillDisk(store, millis);
-            case ERASE_DISK -> eraseDisk(store);
-            case RESTORE_OLD_DISK -> restoreOldDisk(store, millis);
-            case LOSE_QUORUM -> killNodes(excludeNode(stores, store), millis);
+            case FULL_DISK -> fillDisk(killableStore, millis);
+            case ERASE_DISK -> eraseDisk(killableStore);
+            case RESTORE_OLD_DISK -> restoreOldDisk(killableStore, millis);
+            case LOSE_QUORUM ->
+                killNodes(
+                        excludeNode(
+                                stores,
+                                stores.stream()
+                                        .filter(sparedNodes::contains)
+                                        .findAny()
+                                        .orElse(store)),
+                        millis);
             case RESTART_STORES_GRACEFULLY -> restartWithNextTimeoutRate(stores);
             case FAIL_OVER_DATABASE -> throw new IllegalArgumentException("the cluster has no database");
-            case KILL_ALL_NODES -> killNodes(allNodes, millis);
+            case KILL_ALL_NODES -> killNodes(excludeSparedNodes(allNodes), millis);
         }
     }
 
     private static List<String> excludeNode(List<String> names, String excludedName) {
         return names.stream().filter(name -> !name.equals(excludedName)).toList();
+    }
+
+    private List<String> excludeSparedNodes(List<String> names) {
+        return names.stream().filter(name -> !sparedNodes.contains(name)).toList();
+    }
+
+    private String replaceSparedNode(String name, List<String> names) {
+        return sparedNodes.contains(name) ? excludeSparedNodes(names).get(0) : name;
     }
 
     private void killNodes(List<String> names, long millis) throws IOException, InterruptedException {
@@ -214,7 +236,7 @@ final class FaultInjector {
     }
 
     private void restartBrokers() throws IOException, InterruptedException {
-        for (String name : brokers) {
+        for (String name : excludeSparedNodes(brokers)) {
             run.recordEvent("restart " + name + " gracefully");
             cluster.stopNode(name);
             restartNodes(List.of(name));
@@ -223,7 +245,7 @@ final class FaultInjector {
 
     private void restartWithNextTimeoutRate(List<String> names) throws IOException, InterruptedException {
         double rate = STORE_TIMEOUT_RATES.get(++storeRestartCount % STORE_TIMEOUT_RATES.size());
-        for (String name : names) {
+        for (String name : excludeSparedNodes(names)) {
             run.recordEvent("restart " + name + " gracefully, with store timeout rate " + rate);
             cluster.stopNode(name);
             cluster.reconfigureNode(name, node -> node.withOption("--store-timeout-rate", Double.toString(rate)));

@@ -42,6 +42,9 @@ final class QueueAdmin {
                     .setSettings(QueueSettings.newBuilder()
                             .setLeaseMillis(queues.leaseMillis())
                             .setDeadLetter(context.workload().hasOperator() && Operator.isDeadLettering(index)));
+            if (queues.taskKeyRetentionMillis() > 0) {
+                request.getSettingsBuilder().setTaskKeyRetentionMillis(queues.taskKeyRetentionMillis());
+            }
             return clients.get(index % clients.size())
                     .callAsync(Request.newBuilder().setCreateQueue(request).build());
         });

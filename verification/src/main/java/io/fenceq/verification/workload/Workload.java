@@ -79,7 +79,13 @@ public record Workload(
     }
 
     /** Queue {@code i} belongs to ordering group {@code i / countPerGroup}; the skew applies to the groups. */
-    public record Queues(int count, int countPerGroup, double zipfExponent, int partitionCount, long leaseMillis) {
+    public record Queues(
+            int count,
+            int countPerGroup,
+            double zipfExponent,
+            int partitionCount,
+            long leaseMillis,
+            long taskKeyRetentionMillis) {
         public Queues {
             checkRange("queues.count", count, 1, 1_000_000);
             checkArgument(
@@ -90,6 +96,7 @@ public record Workload(
             checkRange("queues.zipfExponent", zipfExponent, 0, 10);
             checkRange("queues.partitionCount", partitionCount, 1, Math.min(8192, 10_000_000 / count));
             checkRange("queues.leaseMillis", (double) leaseMillis, 100, 12 * 3600 * 1000);
+            checkRange("queues.taskKeyRetentionMillis", (double) taskKeyRetentionMillis, 0, MAX_SECONDS * 1000.0);
         }
     }
 
@@ -163,7 +170,8 @@ public record Workload(
                         queues.countPerGroup(),
                         queues.zipfExponent(),
                         queues.partitionCount(),
-                        queues.leaseMillis()),
+                        queues.leaseMillis(),
+                        queues.taskKeyRetentionMillis()),
                 keys.withCounts(
                         Math.max(1, keys.hotCount() / generatorCount), Math.max(1, keys.coldCount() / generatorCount)),
                 new Workers(

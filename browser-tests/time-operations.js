@@ -154,8 +154,8 @@ async function measureOperations(page) {
 
 let browser;
 try {
-  await timeAction("filling the cluster", fillCluster);
   browser = await launchBrowser();
+  await timeAction("filling the cluster", fillCluster);
   const page = await browser.newPage({ ignoreHTTPSErrors: true });
   await signIn(page, cluster.origin, cluster.adminToken);
   await page.goto("about:blank");

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +20,12 @@ import picocli.CommandLine.Option;
 final class StoreVerifyCommand implements Callable<Integer> {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
-    @Option(names = "--address", required = true, split = ",", paramLabel = "HOST:PORT", description = "All replicas.")
+    @Option(
+            names = "--address",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "One or more replicas.")
     List<String> addresses = List.of();
 
     @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for each group.")
@@ -33,8 +39,14 @@ final class StoreVerifyCommand implements Callable<Integer> {
         StoreAdmin admin = tls.createStoreAdmin();
         NodeStatus status = admin.getStatus(addresses.get(0), STATUS_TIMEOUT);
         List<String> replicaNames = status.replicaNames();
+        // Only a leader compares checksums, and it need not be among the given addresses.
+        List<String> allAddresses = Stream.concat(
+                        addresses.stream(),
+                        admin.describeCluster(addresses.get(0), STATUS_TIMEOUT).replicaAddresses().stream())
+                .distinct()
+                .toList();
         for (int group = 0; group < status.groups().size(); group++) {
-            ChecksumReport report = admin.compareChecksums(addresses, group, Duration.ofSeconds(timeoutSeconds));
+            ChecksumReport report = admin.compareChecksums(allAddresses, group, Duration.ofSeconds(timeoutSeconds));
             if (report.hasMismatch()) {
                 throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
                         + new TreeMap<>(report.checksumByNode()));

@@ -141,6 +141,10 @@ class BackupTest {
             runCommand("store", "recover", addresses, "--accept-data-loss").assertFailure("no replica is waiting");
             // Every replica answers this only after it has applied all confirmed writes.
             runCommand("store", "verify", addresses).assertSuccess("agree");
+            for (ClusterNode store : cluster.getStores()) {
+                runCommand("store", "verify", "--address=" + store.address(), "--timeout-seconds=60")
+                        .assertSuccess("agree");
+            }
 
             String staleName = cluster.getStores().get(2).name();
             cluster.killNode(staleName);

@@ -62,6 +62,8 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
     public void send(O frame) {
         byte[] body = frame.toByteArray();
         requireNonNull(connection).send(Frames.allocateFrame(body.length).writeBytes(body));
+        // A role sends one frame per link and flush, so waiting for the end of the iteration would save no system call.
+        connection.flush();
     }
 
     @Override

@@ -50,7 +50,7 @@ public final class Connection {
 
     private final EventLoop eventLoop;
     private final ConnectionListener listener;
-    private final Runnable flushTask = this::flush;
+    private final Runnable flushTask = this::runScheduledFlush;
     private final List<ByteBuf> framesBeforeOpen = new ArrayList<>();
     private long bytesBeforeOpen;
     private @Nullable Channel channel;
@@ -123,9 +123,14 @@ public final class Connection {
         }
     }
 
-    private void flush() {
-        isFlushScheduled = false;
+    /** Transmits the frames sent so far without waiting for the end of the event loop iteration. */
+    public void flush() {
         if (isOpen()) requireNonNull(channel).flush();
+    }
+
+    private void runScheduledFlush() {
+        isFlushScheduled = false;
+        flush();
     }
 
     /** Transmits as many unsent frames as the socket accepts without waiting, and closes the connection. */

@@ -12,6 +12,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     /** The writers that have unsent messages. */
     public static final class Outbox {
         private final ArrayDeque<FrameWriter<?, ?>> writers = new ArrayDeque<>();
+        private final ArrayDeque<FrameWriter<?, ?>> urgentWriters = new ArrayDeque<>();
         private final int maxFrameBytes;
 
         public Outbox(Context context) {
@@ -19,6 +20,10 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         }
 
         public void flush() {
+            for (FrameWriter<?, ?> writer; (writer = urgentWriters.poll()) != null; ) {
+                writer.isUrgent = false;
+                writer.sendFrame();
+            }
             for (FrameWriter<?, ?> writer; (writer = writers.poll()) != null; ) {
                 writer.isQueued = false;
                 writer.sendFrame();
@@ -32,6 +37,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private long frameBytes;
     private boolean hasFrame;
     private boolean isQueued;
+    private boolean isUrgent;
     private boolean isClosed;
 
     /** {@code frame} is an empty builder of {@code F}. */
@@ -49,6 +55,13 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         if (!isQueued) outbox.writers.add(this);
         isQueued = true;
         return frame;
+    }
+
+    /** Like {@link #append}, but the frame leaves before those without such a message. Each costs a system call. */
+    public B appendUrgent(int bytes) {
+        if (!isUrgent) outbox.urgentWriters.add(this);
+        isUrgent = true;
+        return append(bytes);
     }
 
     public B append() {

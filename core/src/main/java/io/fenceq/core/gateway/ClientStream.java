@@ -8,6 +8,7 @@ import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -44,6 +45,11 @@ final class ClientStream implements LinkListener<ClientFrame> {
     ServerFrame.Builder append(int bytes) {
         idleCheckCount = 0;
         return writer.append(bytes);
+    }
+
+    void pushTask(LeasedTask.Builder task, int bytes) {
+        idleCheckCount = 0;
+        writer.appendUrgent(bytes).addTasks(task);
     }
 
     boolean isWritable() {

@@ -1,6 +1,5 @@
 package io.fenceq.core.gateway;
 
-import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.CoreMetrics.Latency;
@@ -13,7 +12,6 @@ import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Admission;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
-import io.fenceq.core.common.Timers;
 import io.fenceq.core.membership.ClusterSnapshot;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
@@ -23,9 +21,7 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
@@ -33,12 +29,6 @@ import java.util.function.Consumer;
 public final class Gateway implements Role {
     /** {@code gateways} has all gateways of the broker, by index. */
     public record Identity(long brokerIncarnation, int index, List<Gateway> gateways) {}
-
-    private static final long STREAM_CHECK_INTERVAL = 100 * MILLISECOND;
-
-    // 2,000 workers that reconnect at once delay all tasks by a second. See journal/placement.md.
-    private static final int MAX_DRAINING_CHECKS = 50;
-    private static final int MIN_GO_AWAYS_PER_CHECK = 4;
 
     final RequestValidator validator;
     final WorkerPools pools;
@@ -52,14 +42,11 @@ public final class Gateway implements Role {
     private final TaskListings taskListings;
     private final ClusterRequests clusterRequests;
     private final Polls polls;
-    private final Set<ClientStream> streams = new LinkedHashSet<>();
-    private final Timers.Timer streamTimer;
+    private final ClientStreams streams;
     private final Identity identity;
     private final RoleExecutor executor;
     private final AuditListener auditListener;
     private int nextCallId;
-    private int goAwaysPerCheck;
-    private boolean isDraining;
 
     public Gateway(
             Context context,
@@ -86,7 +73,7 @@ public final class Gateway implements Role {
         taskListings = new TaskListings(directory, taskRequests);
         clusterRequests = new ClusterRequests(pools.router);
         polls = new Polls(pools, directory, taskRequests);
-        streamTimer = context.timers.create(this::checkStreams);
+        streams = new ClientStreams(pools.router);
     }
 
     /**
@@ -152,8 +139,6 @@ public final class Gateway implements Role {
     public LinkListener<ClientFrame> acceptClient(Principal principal, Link<ServerFrame> link) {
         var stream = new ClientStream(this, principal, outbox, link);
         streams.add(stream);
-        if (isRefusingStreams()) stream.sendGoAway();
-        streamTimer.scheduleWithin(STREAM_CHECK_INTERVAL);
         return stream;
     }
 
@@ -167,10 +152,8 @@ public final class Gateway implements Role {
 
     @Override
     public void startDraining() {
-        isDraining = true;
         polls.startDraining();
-        goAwaysPerCheck = Math.max(MIN_GO_AWAYS_PER_CHECK, streams.size() / MAX_DRAINING_CHECKS + 1);
-        sendGoAways(goAwaysPerCheck);
+        streams.startDraining();
     }
 
     @Override
@@ -227,24 +210,5 @@ public final class Gateway implements Role {
             case COMPLETE_TASK -> context.metrics.recordLatency(Latency.COMPLETION, context.getNanos() - startNanos);
             default -> {}
         }
-    }
-
-    private boolean isRefusingStreams() {
-        return isDraining || pools.router.isIsolated();
-    }
-
-    private void sendGoAways(int maxCount) {
-        streams.stream()
-                .filter(stream -> !stream.isGoingAway())
-                .limit(maxCount)
-                .toList()
-                .forEach(ClientStream::sendGoAway);
-    }
-
-    private void checkStreams() {
-        if (pools.router.isIsolated()) sendGoAways(streams.size());
-        else if (isDraining) sendGoAways(goAwaysPerCheck);
-        List.copyOf(streams).forEach(ClientStream::checkLiveness);
-        if (!streams.isEmpty()) streamTimer.scheduleWithin(STREAM_CHECK_INTERVAL);
     }
 }

@@ -51,7 +51,7 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     }
 
     GatewayFrame.Builder append() {
-        return writer.append();
+        return writer.appendUrgent(FrameWriter.SMALL_MESSAGE_BYTES);
     }
 
     void sendStep(Router.Step step) {
@@ -65,7 +65,7 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
         ShardRequest request = step.call.isInDoubt
                 ? step.request.toBuilder().setIsInDoubt(true).build()
                 : step.request;
-        writer.append(request.getSerializedSize()).addRequests(request);
+        writer.appendUrgent(request.getSerializedSize()).addRequests(request);
     }
 
     @Override

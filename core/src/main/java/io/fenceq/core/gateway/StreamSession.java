@@ -109,7 +109,7 @@ final class StreamSession extends Session {
         long deadlineMillis =
                 Math.floorDiv(leaseStartNanos + workerClockOffsetNanos, MILLISECOND) + task.getLeaseMillis();
         int taskBytes = FrameWriter.SMALL_MESSAGE_BYTES + task.getSerializedSize();
-        stream.append(taskBytes).addTasks(task.toBuilder().setWorkerDeadlineMillis(deadlineMillis));
+        stream.pushTask(task.toBuilder().setWorkerDeadlineMillis(deadlineMillis), taskBytes);
         averageTaskBytes += (taskBytes - averageTaskBytes) / TASKS_PER_AVERAGE;
         pulledCredits--;
         offerCredits();

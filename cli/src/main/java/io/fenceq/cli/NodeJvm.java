@@ -53,7 +53,7 @@ final class NodeJvm {
             command.addAll(List.of("-XX:InitialTenuringThreshold=1", "-XX:MaxTenuringThreshold=1"));
             command.add("-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTOR_THREADS, Math.max(2, coreCount / 3)));
         }
-        boolean reservesHeap = coresPerNode >= 2;
+        boolean reservesHeap = 2 * coreCount >= 3 * nodeCount;
         if (reservesHeap) command.add("-XX:+AlwaysPreTouch");
         if (reservesHeap && System.getProperty("os.name").equals("Linux")) command.add("-XX:+UseTransparentHugePages");
         if (userOptions.stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {

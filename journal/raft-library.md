@@ -67,6 +67,11 @@ Longest gap between commits at a client, three store processes with RocksDB, on 
 
 Three nodes, a closed-loop client and six busy loops, all pinned to 2 cores for 45 s, held no second election, with gaps of up to 385 ms.
 
+A leader that can send but not receive kept its followers content until it stepped down after 1 to 1.5 s, and only then did their 1 s begin.
+The short timeout now also applies once the leader has not answered a follower's status polls for 1 s. In four such cuts of over 1.6 s, the
+slowest task took 1,048 to 1,410 ms. Killing a broker together with the leader led to a new membership view after 467, 589 and 462 ms
+([membership.md](membership.md)). Both are from the overloaded development machine.
+
 Slow disks broke two assumptions. Both were found by reasoning, and confirmed by tests that failed before the fix:
 
 - An election needs three vote-file writes in a row. With 400 ms per fsync, every candidate timed out first. The timeouts now grow by 1 s with each

@@ -66,19 +66,15 @@ abstract class ApiCommand implements Callable<Integer> {
         boolean isGiven;
     }
 
-    /** Created at first use and never closed, because closing waits 100 ms for an idle event loop. */
-    private static final class SharedResources {
-        static final ClientResources INSTANCE = ClientResources.create(1);
-    }
-
     abstract ExitStatus runCommand() throws IOException;
 
     @Override
     public final Integer call() throws IOException {
         checkArgumentEncoding();
+        ClientResources resources = ClientPreloader.getResources();
         var options = connection
                 .createClientOptions()
-                .withResources(SharedResources.INSTANCE)
+                .withResources(resources)
                 .withCallTimeout(Duration.ofMillis(timeoutMillis));
         try (FenceqClient openClient = FenceqClient.connect(options)) {
             client = openClient;

@@ -12,6 +12,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -65,7 +66,12 @@ public final class FenceqCommand {
     }
 
     public static void main(String[] arguments) {
+        if (isApiCommand(String.join(" ", arguments))) ClientPreloader.startLoading();
         System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    private static boolean isApiCommand(String commandLine) {
+        return Stream.of("search", "queue", "task", "key", "cluster status").anyMatch(commandLine::startsWith);
     }
 
     /** Includes only the subcommand that {@code arguments} name, if any, because picocli inspects each at start-up. */

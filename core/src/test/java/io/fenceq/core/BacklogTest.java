@@ -1,6 +1,7 @@
 package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.shard.RowKeys;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -53,6 +54,29 @@ class BacklogTest {
             assertEquals("refunds", task.getQueue());
             assertEquals("account-7", task.getOrderingKey());
         }
+    }
+
+    @Test
+    void readsLargePagesOfBusyQueueWhileIdleBacklogsHoldTheIndexBudget() {
+        var crowded =
+                new SingleBroker(new BrokerOptions(1024, 1 << 20, 2, 0, 64, 400, 16, 4096, 64 << 20, 4096, 1_000));
+        for (String queue : List.of("idle-0", "idle-1", "busy")) {
+            crowded.createQueue(queue, "");
+            for (int index = 0; index < 800; index++) crowded.enqueueTasks(queue, queue + index, "task-" + index);
+        }
+        crowded.takeReads();
+
+        for (int taskCount = 0; taskCount < 800; ) {
+            taskCount += crowded.call("lease_tasks {queues: 'busy' max_tasks: 100 wait_millis: 1000}")
+                    .getLeaseTasks()
+                    .getTasksCount();
+        }
+
+        long pageCount = crowded.takeReads().stream()
+                .filter(read -> read instanceof ReadOperation.Scan scan && scan.fromKey()[0] >= RowKeys.STATE_INDEX)
+                .count();
+        // Minimal pages, of 4 rows, would take 200 reads.
+        assertTrue(pageCount > 0 && pageCount < 50, "pageCount=" + pageCount);
     }
 
     private static long countPointReads(List<ReadOperation> reads, byte table) {

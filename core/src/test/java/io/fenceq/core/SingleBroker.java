@@ -36,6 +36,7 @@ final class SingleBroker implements Clock {
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<ReadOperation> reads = new ArrayList<>();
+    private final BrokerOptions options;
     private ArrayDeque<Runnable> storeCallbacks;
     private ArrayDeque<Runnable> handOffs;
     private Gateway gateway;
@@ -47,6 +48,11 @@ final class SingleBroker implements Clock {
     private long wallOffsetMillis;
 
     SingleBroker() {
+        this(OPTIONS);
+    }
+
+    SingleBroker(BrokerOptions options) {
+        this.options = options;
         start();
     }
 
@@ -198,7 +204,7 @@ final class SingleBroker implements Clock {
             return method.invoke(connection, arguments);
         });
         var self = new Member("broker-0", random.nextLong(), "", "", false);
-        core = new BrokerCore(self, OPTIONS, this, random, store);
+        core = new BrokerCore(self, options, this, random, store);
         PeerConnector peers = (member, listener) -> {
             throw new AssertionError("a single broker connected to " + member);
         };

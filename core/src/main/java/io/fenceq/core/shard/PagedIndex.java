@@ -1,6 +1,9 @@
 package io.fenceq.core.shard;
 
+import static io.fenceq.core.common.Context.SECOND;
+
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
@@ -27,11 +30,16 @@ final class PagedIndex {
             .setTaskId(Long.MAX_VALUE)
             .build();
 
-    /** The number of entries that a set of indexes may hold, beyond a minimal page each. */
+    /**
+     * The number of entries that a set of indexes may hold, beyond a minimal page each. Backlogs without workers never
+     * release theirs, so indexes that are being consumed may overdraw it by as much again.
+     */
     static final class Budget {
+        private final long maxEntries;
         private long remainingEntries;
 
         Budget(long maxEntries) {
+            this.maxEntries = maxEntries;
             remainingEntries = maxEntries;
         }
     }
@@ -53,6 +61,10 @@ final class PagedIndex {
     // The last commit that changes the index at or above the cursor. A page read must include it.
     private long unpagedWriteSequence;
     private int pageRows;
+    // The entries that left the window, with the budget exhausted, in lastRemovalSecond and in the second before.
+    private long lastRemovalSecond;
+    private int removalCount;
+    private int previousRemovalCount;
     private @Nullable PageLoad load;
 
     /** Creates the index of entries whose task IDs are all above {@code afterTaskId}. */
@@ -101,7 +113,7 @@ final class PagedIndex {
     @Nullable
     TaskPointer takeFirst() {
         TaskPointer first = window.pollFirst();
-        if (first != null) budget.remainingEntries++;
+        if (first != null) recordRemoval();
         return first;
     }
 
@@ -129,7 +141,7 @@ final class PagedIndex {
 
     void remove(TaskPointer entry) {
         if (ORDER.compare(entry, cursor) >= 0) recordUnpagedChange(entry, false);
-        else if (window.remove(entry)) budget.remainingEntries++;
+        else if (window.remove(entry)) recordRemoval();
     }
 
     /** Reads the page at the cursor, then calls {@code callback}. The window can still be empty by then. */
@@ -148,6 +160,20 @@ final class PagedIndex {
         budget.remainingEntries += window.size();
         window.clear();
         if (load != null) load.isVoid = true;
+    }
+
+    private void recordRemoval() {
+        if (++budget.remainingEntries > 1) return;
+        advanceRemovalCounts();
+        removalCount++;
+    }
+
+    private void advanceRemovalCounts() {
+        long second = shard.context.getNanos() / SECOND;
+        if (second == lastRemovalSecond) return;
+        previousRemovalCount = second == lastRemovalSecond + 1 ? removalCount : 0;
+        removalCount = 0;
+        lastRemovalSecond = second;
     }
 
     private void recordUnpagedChange(TaskPointer entry, boolean isPresent) {
@@ -192,6 +218,10 @@ final class PagedIndex {
     }
 
     private int getMaxPageRows() {
-        return budget.remainingEntries > 0 ? shard.context.options.maxPageRows() : getMinPageRows();
+        int maxPageRows = shard.context.options.maxPageRows();
+        if (budget.remainingEntries > 0) return maxPageRows;
+        if (budget.remainingEntries <= -budget.maxEntries) return getMinPageRows();
+        advanceRemovalCounts();
+        return Ints.constrainToRange(Math.max(removalCount, previousRemovalCount), getMinPageRows(), maxPageRows);
     }
 }

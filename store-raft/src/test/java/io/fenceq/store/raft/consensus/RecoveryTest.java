@@ -266,6 +266,29 @@ final class RecoveryTest {
     }
 
     @Test
+    void recoversFromACurrentCopyOfALostDiskWithoutLoss() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            cluster.crashReplica("a");
+            cluster.commitCommands(10, 100);
+            cluster.crashReplica("b");
+            cluster.crashReplica("c");
+            TestFiles.copyDirectory(cluster.getDataDirectory("b"), directory.resolve("volume"));
+            TestFiles.copyDirectory(directory.resolve("volume"), cluster.getDataDirectory("b"));
+            Disk.deleteDirectory(cluster.getDataDirectory("c"));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+
+            for (String name : List.of("b", "c")) {
+                waitUntil(
+                        name + " reports the loss",
+                        () -> !cluster.getReplica(name).host.recoverMajority(false).isEmpty());
+            }
+            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
     void anyTwoIntactReplicasMakeProgressAfterAllCrashedUnderLoad() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             for (String absent : TestCluster.NAMES) {

@@ -281,7 +281,10 @@ final class RecoveryTest {
             for (String name : List.of("b", "c")) {
                 waitUntil(
                         name + " reports the loss",
-                        () -> !cluster.getReplica(name).host.recoverMajority(false).isEmpty());
+                        () -> !cluster.getReplica(name)
+                                .host
+                                .recoverMajority(false)
+                                .isEmpty());
             }
             for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
             cluster.assertNothingLost();

@@ -1,3 +1,4 @@
+import { FenceqAdmin } from "./admin.js";
 import { createLinkOpener, type LinkOpener } from "./grpc-link.js";
 import { resolveClientOptions, resolveWorkerOptions } from "./options.js";
 import type { ClientOptions, ClientSettings, WorkerOptions } from "./options.js";
@@ -15,6 +16,8 @@ import { WorkerSession } from "./worker-session.js";
  * or reaches the call timeout, and then rejects with a FenceqError.
  */
 export class FenceqClient {
+  /** Changes queues, and inspects and repairs tasks. */
+  readonly admin: FenceqAdmin = new FenceqAdmin(this);
   readonly #settings: ClientSettings;
   readonly #openLink: LinkOpener;
   readonly #producer: Producer;

@@ -1,3 +1,4 @@
+export type { FenceqAdmin } from "./admin.js";
 export { FenceqClient } from "./client.js";
 export { FenceqError, OrderingKeySuspendedError, TaskFailedError } from "./errors.js";
 export type { ClientOptions, WorkerOptions } from "./options.js";

@@ -1,0 +1,103 @@
+import type { FenceqClient } from "./client.js";
+import type { DeepPartial, OrderingKey, Queue, QueueSettings, RepairAction, RepairResult } from "./protocol.js";
+import type { RepairTasksRequest, SuccessorAction, TaskState, TaskStatus } from "./protocol.js";
+
+/**
+ * Changes queues, and inspects and repairs tasks. Each method is retried and rejects like the other calls of its client.
+ * A listing reads its pages as it is iterated.
+ */
+export class FenceqAdmin {
+  readonly #client: Pick<FenceqClient, "call">;
+
+  constructor(client: Pick<FenceqClient, "call">) {
+    this.#client = client;
+  }
+
+  /** Changes the settings that are present in `settings`. */
+  updateQueue(queue: string, settings: QueueSettings): Promise<Queue> {
+    return this.#client.call("updateQueue", { queue, settings });
+  }
+
+  /** Stops or resumes hand-outs. Enqueues and running attempts continue. */
+  setQueuePaused(queue: string, paused: boolean): Promise<Queue> {
+    return this.updateQueue(queue, { paused });
+  }
+
+  /** Rejects with QUEUE_CONFLICT if the queue has unfinished or dead-lettered tasks. Its task keys are forgotten. */
+  async deleteQueue(queue: string): Promise<void> {
+    await this.#client.call("deleteQueue", { queue });
+  }
+
+  /** Lists the queues whose names start with `prefix`, in name order and without their partitions. */
+  async *listQueues(prefix = ""): AsyncGenerator<Queue> {
+    const pages = readPages((pageToken) => this.#client.call("listQueues", { prefix, pageToken }));
+    for await (const page of pages) yield* page.queues;
+  }
+
+  /** Lists tasks by partition, then in commit order. The BLOCKED tasks name the blocked ordering keys. */
+  async *listTasks(queue: string, state: TaskState): AsyncGenerator<TaskStatus> {
+    const pages = readPages((pageToken) => this.#client.call("listTasks", { queue, state, pageToken }));
+    for await (const page of pages) yield* page.tasks;
+  }
+
+  /** Returns the key's current task, why it waits, and the first page of its successors. */
+  getOrderingKey(queue: string, orderingKey: string): Promise<OrderingKey> {
+    return this.#client.call("getOrderingKey", { queue, orderingKey });
+  }
+
+  /** Lists the tasks behind the key's current task, in all queues of the ordering group. */
+  async *listSuccessors(queue: string, orderingKey: string): AsyncGenerator<TaskStatus> {
+    const pages = readPages((pageToken) => this.#client.call("getOrderingKey", { queue, orderingKey, pageToken }));
+    for await (const page of pages) yield* page.successors;
+  }
+
+  /** Stops or resumes the key's hand-outs, in all queues of the ordering group. A running attempt continues. */
+  async setOrderingKeyPaused(queue: string, orderingKey: string, paused: boolean): Promise<void> {
+    await this.#client.call("updateOrderingKey", { queue, orderingKey, paused });
+  }
+
+  /**
+   * Makes a blocked task, or one that awaits a retry, ready. Like the next two methods, it rejects with
+   * TASK_STATE_CONFLICT if the task's ID or state has changed since `task` was read, and is not repeated after an
+   * unknown outcome.
+   */
+  retryTask(task: TaskStatus, reason: string): Promise<TaskStatus> {
+    return this.#repairTask(task, "RETRY", reason);
+  }
+
+  /** Finishes a task that is not leased, without running it. */
+  cancelTask(task: TaskStatus, successors: SuccessorAction, reason: string): Promise<TaskStatus> {
+    return this.#repairTask(task, "CANCEL", reason, successors);
+  }
+
+  /** Appends a dead-lettered task to its key's order. */
+  redriveTask(task: TaskStatus, reason: string): Promise<TaskStatus> {
+    return this.#repairTask(task, "REDRIVE", reason);
+  }
+
+  /**
+   * Repairs every task that matches the filter, each on its own, and passes each result to `onResult`. A result has a
+   * problem if its task was not repaired, or not certainly. A dry run only reports the matching tasks.
+   */
+  async repairTasks(repair: DeepPartial<RepairTasksRequest>, onResult: (result: RepairResult) => void): Promise<void> {
+    const pages = readPages((pageToken) => this.#client.call("repairTasks", { ...repair, pageToken }));
+    for await (const page of pages) for (const result of page.results) onResult(result);
+  }
+
+  #repairTask(task: TaskStatus, action: RepairAction, reason: string, successors?: SuccessorAction) {
+    const { queue, taskKey, orderingKey, taskId: expectedTaskId, state: expectedState } = task;
+    const request = { queue, taskKey, orderingKey, action, successors, reason, expectedTaskId, expectedState };
+    return this.#client.call("repairTask", request);
+  }
+}
+
+async function* readPages<Page extends { nextPageToken: string }>(
+  readPage: (pageToken: string) => Promise<Page>,
+): AsyncGenerator<Page> {
+  let pageToken = "";
+  do {
+    const page = await readPage(pageToken);
+    yield page;
+    pageToken = page.nextPageToken;
+  } while (pageToken !== "");
+}

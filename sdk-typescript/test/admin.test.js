@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { FenceqAdmin } from "../dist/admin.js";
+
+/** Returns an admin whose calls are recorded in `calls` and answered with `responses`. */
+function createScriptedAdmin(responses) {
+  const calls = [];
+  const admin = new FenceqAdmin({
+    async call(operation, request) {
+      calls.push({ operation, ...request });
+      return responses.shift();
+    },
+  });
+  return { admin, calls };
+}
+
+test("a listing follows page tokens past an empty page, and reads pages only as needed", async () => {
+  const { admin, calls } = createScriptedAdmin([
+    { tasks: ["a"], nextPageToken: "1" },
+    { tasks: [], nextPageToken: "2" },
+    { tasks: ["b"], nextPageToken: "" },
+  ]);
+  const callCountsByTask = {};
+  for await (const task of admin.listTasks("payouts", "BLOCKED")) callCountsByTask[task] = calls.length;
+
+  assert.deepEqual(callCountsByTask, { a: 1, b: 3 });
+  assert.deepEqual(
+    calls.map((call) => call.pageToken),
+    ["", "1", "2"],
+  );
+});
+
+test("a repair names the ID and state that the caller saw", async () => {
+  const { admin, calls } = createScriptedAdmin([{}]);
+  const task = { queue: "payouts", taskKey: "payout-81", orderingKey: "account-7", taskId: "9", state: "BLOCKED" };
+  await admin.cancelTask(task, "CANCEL_SUCCESSORS", "closed");
+
+  assert.deepEqual(calls, [
+    {
+      operation: "repairTask",
+      queue: "payouts",
+      taskKey: "payout-81",
+      orderingKey: "account-7",
+      action: "CANCEL",
+      successors: "CANCEL_SUCCESSORS",
+      reason: "closed",
+      expectedTaskId: "9",
+      expectedState: "BLOCKED",
+    },
+  ]);
+});

@@ -68,6 +68,25 @@ Each was applied alone to a scratch copy, and seeds ran from 1 until one failed.
 | The SDK runs a hand-out after its deadline | 235 | `HandlerMonitor` |
 | The SDK forgets an earlier unknown outcome | 1 | `ProducerApplication` |
 
+These were planted when their operations joined the simulation, and 300 seeds ran for each.
+
+| Defect | First seed | Caught by |
+|---|---|---|
+| A deduplication window is ignored | 3 | `DeduplicationWindows` |
+| A deduplication window lasts twice as long | 2 | `DeduplicationWindows` |
+| A change of settings clears the labels | 6 | `QueueLabels` |
+| A leased task is cancelled without `allowLeased` | 2 | `FencedAttempts` |
+| A search skips the last shard | 7 | `SearchResults` |
+| `runAt` is 20 ms early | 1 | `OperatorControls` |
+| The SDK splits an atomic batch | 4 | `ProducerApplication` |
+
+Two first attempts changed no event of any seed and were replaced. One shows a gap: a search asks its shards one at a time unless there are
+more than 32, so its concurrent path is not simulated. `runAt` is used only with accurate clocks.
+
+The label checker found one real anomaly, in 1 of 10,000 seeds. A gateway retried an update and confirmed it, an operator undid it, and then the
+first copy arrived and was applied again. Every change of settings is open to that, also through a client's retry. It is documented and
+not fixed, because that needs a version or an ID in each such request.
+
 The unreported closed stream at first survived 1,200 seeds. It needs a gateway that is cut off from a worker and also
 misses the worker's reconnection, so that combination became a fault of its own. The other rows were measured before that
 fault was added. Two defects need more than the 200 seeds that `mvn verify` runs. A missing fsync is outside the simulation.

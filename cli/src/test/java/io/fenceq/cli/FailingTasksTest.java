@@ -51,7 +51,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Uses each repair operation through the SDK and through HTTP, and kills the queue's owner between the steps. */
+/** Uses each repair operation through the SDK, HTTP and unary gRPC, and kills the queue's owner between the steps. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 @ExtendWith(NodeClassArchive.class)
 class FailingTasksTest {
@@ -73,6 +73,7 @@ class FailingTasksTest {
     private LocalCluster cluster;
     private FenceqClient client;
     private FenceqAdmin admin;
+    private UnaryRepairSteps unary;
 
     @BeforeEach
     void startCluster() throws Exception {
@@ -80,10 +81,12 @@ class FailingTasksTest {
         client = FenceqClient.connect(
                 ClientOptions.of(cluster.getHttpAddresses()).withCallTimeout(TIMEOUT));
         admin = client.getAdmin();
+        unary = new UnaryRepairSteps(cluster.getHttpAddresses().get(0));
     }
 
     @AfterEach
     void stopCluster() {
+        unary.close();
         client.close();
         cluster.killAllNodes();
         cluster.close();
@@ -91,7 +94,7 @@ class FailingTasksTest {
 
     @Test
     void repairsSurviveTakeovers() throws Exception {
-        // One ordering group puts both queues in one shard, so one kill is a takeover for both.
+        // One ordering group puts all queues in one shard, so one kill is a takeover for all.
         client.createQueue(SDK_QUEUE, "accounts");
         client.createQueue(HTTP_QUEUE, "accounts");
         Worker worker = client.startWorker("repair.*", WorkerOptions.getDefaults(), task -> {
@@ -100,10 +103,13 @@ class FailingTasksTest {
         });
         blockTasksThroughSdk();
         blockTasksThroughHttp();
+        unary.blockTasks("accounts");
         replaceOwner();
+        unary.repairTasks();
         repairTasksThroughSdk();
         repairTasksThroughHttp();
         replaceOwner();
+        unary.drainAndDelete();
         drainAndDeleteThroughSdk();
         drainAndDeleteThroughHttp();
         worker.close();

@@ -23,10 +23,10 @@ final class OverloadCommand extends StressCommand {
     int warmUpSeconds = 20;
 
     @Option(names = "--seconds", paramLabel = "N", description = "The length of each measurement.")
-    int seconds = 6;
+    int seconds = 5;
 
     @Option(names = "--stalled-tasks", paramLabel = "N", description = "The tasks of 256 KiB for the stalled workers.")
-    int stalledTaskCount = 600;
+    int stalledTaskCount = 400;
 
     @Override
     void runBenchmark(RunningCluster cluster, Consumer<String> output) throws IOException, InterruptedException {

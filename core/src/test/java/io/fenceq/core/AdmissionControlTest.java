@@ -33,6 +33,16 @@ class AdmissionControlTest {
     }
 
     @Test
+    void keepsItsThroughputBetweenFrequentPauses() {
+        Load load = model.addLoad("load", 4).startWorker();
+        load.tasksPerSecond = 3 * CAPACITY;
+        model.pauseStorePeriodically(30, 300);
+        model.runSeconds(4);
+        model.runSeconds(5);
+        assertAtLeast(0.9 * 0.9 * 5 * CAPACITY, load.handOutCount);
+    }
+
+    @Test
     void floodedQueueAtMostDoublesTheLatencyOfOtherQueues() {
         model.setRoundTripMillis(3, 5);
         Load others = model.addLoad("other", 6).startWorker();
@@ -85,11 +95,11 @@ class AdmissionControlTest {
         others.tasksPerSecond = 100;
         load.tasksPerSecond = CAPACITY * 7 / 10;
         load.isRetrying = true;
-        model.runSeconds(3);
+        model.runSeconds(5);
         assertAtLeast(1, load.refusedCount);
 
         model.setCapacity(CAPACITY);
-        model.runSeconds(12);
+        model.runSeconds(20);
         model.runSeconds(2);
         assertEquals(0, load.refusedCount);
     }

@@ -106,7 +106,12 @@ final class LoadModel implements Clock {
     }
 
     void stallStoreMillis(long millis) {
-        storeBusyUntilNanos = nowNanos + millis * MILLISECOND;
+        storeBusyUntilNanos = Math.max(storeBusyUntilNanos, nowNanos) + millis * MILLISECOND;
+    }
+
+    void pauseStorePeriodically(long pauseMillis, long periodMillis) {
+        stallStoreMillis(pauseMillis);
+        schedule(periodMillis * MILLISECOND, () -> pauseStorePeriodically(pauseMillis, periodMillis));
     }
 
     /** Creates queues that share a load, which starts at a rate of 0 and without a worker. */

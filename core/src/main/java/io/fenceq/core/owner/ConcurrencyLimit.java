@@ -66,6 +66,7 @@ final class ConcurrencyLimit {
     private double backlogTasksPerNano;
     private double baseNanos;
     private double latencyNanos;
+    private double previousSampleNanos = MIN_SAMPLE_INTERVAL;
     private boolean isOverloaded;
     private long lastWaitNanos;
 
@@ -138,7 +139,9 @@ final class ConcurrencyLimit {
         if (waitingCount > 0) lastWaitNanos = nowNanos;
         if (probeState == ProbeState.MEASURING) continueProbe(sampleNanos, isIsolating);
         else if (probeState == ProbeState.NONE) {
-            latencyNanos = sampleNanos;
+            // One slow sample is more likely a pause, such as a garbage collection, than a queue.
+            latencyNanos = Math.min(sampleNanos, previousSampleNanos);
+            previousSampleNanos = sampleNanos;
             if (nowNanos - lastWaitNanos > RECOVERY_TIME) isOverloaded = false;
             if (sampleNanos < baseNanos) baseNanos += BASE_FALL_WEIGHT * (sampleNanos - baseNanos);
             else if (waitingCount == 0 && !isOverloaded) baseNanos += BASE_RISE_WEIGHT * (sampleNanos - baseNanos);

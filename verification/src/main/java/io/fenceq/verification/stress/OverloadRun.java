@@ -52,7 +52,6 @@ public final class OverloadRun {
                 var stalledClients = new StressClients(addresses, CALL_TIMEOUT)) {
             var run = new OverloadRun(options, output, load, probeClients);
             run.warmUp(flood);
-            run.measureCapacity();
             run.overloadAllQueues();
             run.offerHalfOfCapacity("Half of capacity");
             run.floodOneQueue(flood);
@@ -73,29 +72,35 @@ public final class OverloadRun {
         QueueLoad.Step floodStep = flood.startStep(options.loadFactor * rate, seconds);
         QueueLoad.Step step = load.startStep(options.loadFactor * rate, seconds);
         probe.measureLatency(seconds, true);
-        floodStep.awaitReport(rate);
-        step.awaitReport(rate);
+        floodStep.awaitResult();
+        step.awaitResult();
         step = load.startStep(rate / 2, seconds);
         probe.measureLatency(seconds, true);
-        step.awaitReport(rate);
+        step.awaitResult();
         load.measureCapacity(seconds);
     }
 
-    private void measureCapacity() throws IOException, InterruptedException {
-        capacity = load.measureCapacity(options.seconds);
-        output.accept(String.format(Locale.ROOT, "Capacity: %,.0f tasks/s", capacity));
-    }
-
+    /** Capacity drifts as the store grows, so it is measured before and after the overload. */
     private void overloadAllQueues() throws IOException, InterruptedException {
-        QueueLoad.Step step = load.startStep(options.loadFactor * capacity, ONSET_SECONDS + options.seconds);
+        double capacityBefore = load.measureCapacity(options.seconds);
+        QueueLoad.Step step = load.startStep(options.loadFactor * capacityBefore, ONSET_SECONDS + options.seconds);
         String latency = measureLatencyAfterOnset();
-        output.accept(options.loadFactor + " times capacity: " + step.awaitReport(capacity) + latency);
+        QueueLoad.Result result = step.awaitResult();
+        double capacityAfter = load.measureCapacity(options.seconds);
+        capacity = (capacityBefore + capacityAfter) / 2;
+        output.accept(String.format(
+                Locale.ROOT,
+                "Capacity: %,.0f tasks/s, the mean of %,.0f and %,.0f",
+                capacity,
+                capacityBefore,
+                capacityAfter));
+        output.accept(options.loadFactor + " times capacity: " + result.format(capacity) + latency);
     }
 
     private void offerHalfOfCapacity(String name) throws IOException, InterruptedException {
         QueueLoad.Step step = load.startStep(capacity / 2, options.seconds);
         String latency = measureLatency("other queues'", options.seconds);
-        output.accept(name + ": " + step.awaitReport(capacity) + latency);
+        output.accept(name + ": " + step.awaitResult().format(capacity) + latency);
     }
 
     private void floodOneQueue(QueueLoad flood) throws IOException, InterruptedException {
@@ -103,8 +108,9 @@ public final class OverloadRun {
         QueueLoad.Step floodStep =
                 flood.startStep(options.loadFactor * capacity - capacity / 2, ONSET_SECONDS + options.seconds);
         String latency = measureLatencyAfterOnset();
-        output.accept("Half of capacity beside a flooded queue: " + step.awaitReport(capacity) + latency);
-        output.accept("The flooded queue: " + floodStep.awaitReport(capacity));
+        output.accept(
+                "Half of capacity beside a flooded queue: " + step.awaitResult().format(capacity) + latency);
+        output.accept("The flooded queue: " + floodStep.awaitResult().format(capacity));
     }
 
     private String measureLatencyAfterOnset() throws InterruptedException {

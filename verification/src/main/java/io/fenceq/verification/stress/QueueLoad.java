@@ -7,12 +7,14 @@ import io.fenceq.verification.report.Latency;
 import io.fenceq.verification.report.Percentiles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,7 @@ final class QueueLoad implements AutoCloseable {
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
     private static final int MAX_TASK_COUNT = 1 << 28;
     private static final int PAYLOAD_BYTES = 256;
+    private static final int TASKS_PER_SECOND_PER_SENDER = 200_000;
 
     /** The tasks between enqueue and hand-out while capacity is measured. */
     private static final int CAPACITY_WINDOW = 8_192;
@@ -43,7 +46,7 @@ final class QueueLoad implements AutoCloseable {
     private final AtomicLong endedCount = new AtomicLong();
     private final Recorder acceptanceMicros = Latency.createRecorder();
     private final Recorder refusalMicros = Latency.createRecorder();
-    private int nextIndex;
+    private final AtomicInteger nextIndex = new AtomicInteger();
 
     QueueLoad(List<String> addresses, String name, int queueCount, int slotCount) {
         clients = new StressClients(addresses, CALL_TIMEOUT);
@@ -70,7 +73,7 @@ final class QueueLoad implements AutoCloseable {
         return rate;
     }
 
-    /** Starts an open-loop load on a thread of its own. */
+    /** Starts an open-loop load on threads of its own. */
     Step startStep(double rate, int seconds) {
         return new Step(rate, seconds);
     }
@@ -93,7 +96,7 @@ final class QueueLoad implements AutoCloseable {
     }
 
     private void enqueueTask(StressClients producers) {
-        int index = nextIndex++;
+        int index = nextIndex.getAndIncrement();
         long startNanos = System.nanoTime();
         // whenComplete would wrap each failure in an exception with a stack trace.
         tasks.enqueueTask(producers, index).handle((response, error) -> {
@@ -115,56 +118,76 @@ final class QueueLoad implements AutoCloseable {
     }
 
     private void waitUntilDrained() throws IOException, InterruptedException {
-        BooleanSupplier isDrained = () -> endedCount.get() == nextIndex
+        BooleanSupplier isDrained = () -> endedCount.get() == nextIndex.get()
                 && clients.countTasks(queues, counts -> counts.getReady() + counts.getLeased()) == 0;
         if (!Waits.waitUntil(isDrained, DRAIN_TIMEOUT)) {
             throw new IOException("the queues did not drain within " + DRAIN_TIMEOUT.toSeconds() + " s");
         }
     }
 
-    /** One period of open-loop load. */
-    final class Step {
-        private final int seconds;
-        private final int firstIndex = nextIndex;
-        private final long startNanos = System.nanoTime();
-        private final CompletableFuture<Double> deliveryRate;
-
-        private Step(double rate, int seconds) {
-            this.seconds = seconds;
-            acceptanceMicros.reset();
-            refusalMicros.reset();
-            deliveryRate = CompletableFuture.supplyAsync(() -> sendTasks(rate), task -> new Thread(task).start());
-        }
-
-        private double sendTasks(double rate) {
-            long deliveredBefore = tasks.getDeliveredCount();
-            for (double elapsed; (elapsed = Waits.getSecondsSince(startNanos)) < seconds; ) {
-                if (nextIndex - firstIndex < elapsed * rate) enqueueTask(openLoopClients);
-                else LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(500));
-            }
-            return (tasks.getDeliveredCount() - deliveredBefore) / Waits.getSecondsSince(startNanos);
-        }
-
-        /** Waits until the load has ended and the queues have drained, and returns the measurements as text. */
-        String awaitReport(double capacity) throws IOException, InterruptedException {
-            double rate = deliveryRate.join();
-            waitUntilDrained();
-            Histogram accepted = acceptanceMicros.getIntervalHistogram();
-            Histogram refused = refusalMicros.getIntervalHistogram();
-            long sentCount = (long) nextIndex - firstIndex;
+    /** What one period of open-loop load achieved. */
+    record Result(
+            long sentCount,
+            int seconds,
+            double deliveryRate,
+            double drainSeconds,
+            Histogram accepted,
+            Histogram refused) {
+        String format(double capacity) {
             return String.format(
                     Locale.ROOT,
                     "offered %,d/s, delivered %,.0f/s (%.0f%% of capacity), drained %.1f s after the load ended%n"
                             + "  %,d accepted: %s%n  %,d refused with OVERLOADED: %s%n  %,d timed out",
                     sentCount / seconds,
-                    rate,
-                    100 * rate / capacity,
-                    Waits.getSecondsSince(startNanos) - seconds,
+                    deliveryRate,
+                    100 * deliveryRate / capacity,
+                    drainSeconds,
                     accepted.getTotalCount(),
                     Percentiles.of(accepted).formatValues(),
                     refused.getTotalCount(),
                     Percentiles.of(refused).formatValues(),
                     sentCount - accepted.getTotalCount() - refused.getTotalCount());
+        }
+    }
+
+    /** One period of open-loop load. */
+    final class Step {
+        private final int seconds;
+        private final int firstIndex = nextIndex.get();
+        private final long deliveredBefore = tasks.getDeliveredCount();
+        private final long startNanos = System.nanoTime();
+        private final List<CompletableFuture<Double>> deliveryRates = new ArrayList<>();
+
+        private Step(double rate, int seconds) {
+            this.seconds = seconds;
+            acceptanceMicros.reset();
+            refusalMicros.reset();
+            for (int count = 0; count <= rate / TASKS_PER_SECOND_PER_SENDER; count++) {
+                deliveryRates.add(
+                        CompletableFuture.supplyAsync(() -> sendTasks(rate), task -> new Thread(task).start()));
+            }
+        }
+
+        private double sendTasks(double rate) {
+            for (double elapsed; (elapsed = Waits.getSecondsSince(startNanos)) < seconds; ) {
+                if (nextIndex.get() - firstIndex < elapsed * rate) enqueueTask(openLoopClients);
+                else LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(500));
+            }
+            return (tasks.getDeliveredCount() - deliveredBefore) / Waits.getSecondsSince(startNanos);
+        }
+
+        /** Waits until the load has ended and the queues have drained. */
+        Result awaitResult() throws IOException, InterruptedException {
+            double rate =
+                    deliveryRates.stream().map(CompletableFuture::join).toList().get(0);
+            waitUntilDrained();
+            return new Result(
+                    (long) nextIndex.get() - firstIndex,
+                    seconds,
+                    rate,
+                    Waits.getSecondsSince(startNanos) - seconds,
+                    acceptanceMicros.getIntervalHistogram(),
+                    refusalMicros.getIntervalHistogram());
         }
     }
 }

@@ -2,6 +2,7 @@ package io.fenceq.verification.stress;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.protocol.v1.QueueSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,13 +30,20 @@ public final class OverloadRun {
     }
 
     private final Options options;
+    private final List<String> addresses;
     private final Consumer<String> output;
     private final QueueLoad load;
     private final LatencyProbe probe;
     private double capacity;
 
-    private OverloadRun(Options options, Consumer<String> output, QueueLoad load, StressClients probeClients) {
+    private OverloadRun(
+            Options options,
+            List<String> addresses,
+            Consumer<String> output,
+            QueueLoad load,
+            StressClients probeClients) {
         this.options = options;
+        this.addresses = addresses;
         this.output = output;
         this.load = load;
         List<String> queues = probeClients.createQueues("probe", PROBE_QUEUE_COUNT, QueueSettings.getDefaultInstance());
@@ -48,16 +56,13 @@ public final class OverloadRun {
             throws IOException, InterruptedException {
         try (var load = new QueueLoad(addresses, "loaded", options.queueCount, options.slotCount);
                 var flood = new QueueLoad(addresses, "flooded", 1, options.slotCount);
-                var probeClients = new StressClients(addresses, CALL_TIMEOUT);
-                var stalledClients = new StressClients(addresses, CALL_TIMEOUT)) {
-            var run = new OverloadRun(options, output, load, probeClients);
+                var probeClients = new StressClients(addresses, CALL_TIMEOUT)) {
+            var run = new OverloadRun(options, addresses, output, load, probeClients);
             run.warmUp(flood);
             run.overloadAllQueues();
-            run.offerHalfOfCapacity("Half of capacity");
+            run.offerHalfOfCapacity();
             run.floodOneQueue(flood);
-            try (var stalled = new StalledClients(stalledClients, addresses, options.stalledTaskCount)) {
-                run.offerHalfOfCapacity("Half of capacity with " + stalled);
-            }
+            output.accept(run.addStalledClients(run.capacity, options.stalledTaskCount, options.seconds));
             load.checkDeliveries();
             flood.checkDeliveries();
             output.accept("PASSED");
@@ -74,9 +79,7 @@ public final class OverloadRun {
         probe.measureLatency(seconds, true);
         floodStep.awaitResult();
         step.awaitResult();
-        step = load.startStep(rate / 2, seconds);
-        probe.measureLatency(seconds, true);
-        step.awaitResult();
+        addStalledClients(rate, options.stalledTaskCount / 4, Math.max(1, seconds - ONSET_SECONDS));
         load.measureCapacity(seconds);
     }
 
@@ -84,7 +87,7 @@ public final class OverloadRun {
     private void overloadAllQueues() throws IOException, InterruptedException {
         double capacityBefore = load.measureCapacity(options.seconds);
         QueueLoad.Step step = load.startStep(options.loadFactor * capacityBefore, ONSET_SECONDS + options.seconds);
-        String latency = measureLatencyAfterOnset();
+        String latency = measureLatencyAfterOnset(options.seconds);
         QueueLoad.Result result = step.awaitResult();
         double capacityAfter = load.measureCapacity(options.seconds);
         capacity = (capacityBefore + capacityAfter) / 2;
@@ -97,25 +100,38 @@ public final class OverloadRun {
         output.accept(options.loadFactor + " times capacity: " + result.format(capacity) + latency);
     }
 
-    private void offerHalfOfCapacity(String name) throws IOException, InterruptedException {
+    private void offerHalfOfCapacity() throws IOException, InterruptedException {
         QueueLoad.Step step = load.startStep(capacity / 2, options.seconds);
         String latency = measureLatency("other queues'", options.seconds);
-        output.accept(name + ": " + step.awaitResult().format(capacity) + latency);
+        output.accept("Half of capacity: " + step.awaitResult().format(capacity) + latency);
     }
 
     private void floodOneQueue(QueueLoad flood) throws IOException, InterruptedException {
         QueueLoad.Step step = load.startStep(capacity / 2, ONSET_SECONDS + options.seconds);
         QueueLoad.Step floodStep =
                 flood.startStep(options.loadFactor * capacity - capacity / 2, ONSET_SECONDS + options.seconds);
-        String latency = measureLatencyAfterOnset();
+        String latency = measureLatencyAfterOnset(options.seconds);
         output.accept(
                 "Half of capacity beside a flooded queue: " + step.awaitResult().format(capacity) + latency);
         output.accept("The flooded queue: " + floodStep.awaitResult().format(capacity));
     }
 
-    private String measureLatencyAfterOnset() throws InterruptedException {
+    /** Returns the measurements as text. */
+    @CanIgnoreReturnValue
+    private String addStalledClients(double capacity, int taskCount, int seconds)
+            throws IOException, InterruptedException {
+        try (var clients = new StressClients(addresses, CALL_TIMEOUT);
+                var stalled = new StalledClients(clients, addresses, taskCount)) {
+            QueueLoad.Step step = load.startStep(capacity / 2, ONSET_SECONDS + seconds);
+            String latency = measureLatencyAfterOnset(seconds);
+            return "Half of capacity with " + stalled + ": "
+                    + step.awaitResult().format(capacity) + latency;
+        }
+    }
+
+    private String measureLatencyAfterOnset(int seconds) throws InterruptedException {
         return measureLatency("in the first " + ONSET_SECONDS + " s, other queues'", ONSET_SECONDS)
-                + measureLatency("then other queues'", options.seconds);
+                + measureLatency("then other queues'", seconds);
     }
 
     private String measureLatency(String label, int seconds) throws InterruptedException {

@@ -21,7 +21,7 @@ final class ClientPreloader {
 
     static void startLoading() {
         var unusedResources = RESOURCES.get();
-        var unusedDescriptor = CompletableFuture.runAsync(Request::getDescriptor);
+        var unusedDescriptor = CompletableFuture.supplyAsync(Request::getDescriptor);
     }
 
     /** The result is never closed, because closing waits 100 ms for an idle event loop. */

@@ -48,3 +48,48 @@ A search for repeated code found only option declarations, field lists and inter
 | A string in a numeric field is reported as "a string", without its value | Kept: it may be a misplaced payload |
 
 Not checked here: gRPC streams and the SDKs, TLS, network partitions, power loss, and runs longer than two minutes.
+
+## Operation, assumptions, defaults, design and docs
+
+A second language model, which had written none of the code either, made these checks.
+
+| Check | Method |
+|---|---|
+| Deployment | The blocks of `docs/deployment.md`, extracted by a script, on four virtual machines. Their image does not boot systemd, so it ran as process 1 of a container on each. |
+| Security | Requests against a secure cluster: a token of one prefix against a shared ordering group, each of a receipt's 68 characters altered, a foreign `Origin` and `Host`, and marked payloads and headers searched for in errors and logs |
+| Monitoring | Prometheus scraped a loaded cluster with the documented configuration. The rules were healthy. Of the 27 panel queries, 25 returned data; the two for top queues were empty, and their metrics appeared once a task was blocked. **Grafana was not available**, so the dashboard has never been rendered; its JSON has only been type-checked against `@grafana/schema` 13.2. |
+| Upgrade | A 0.1.0 cluster with a backlog of 10,000 tasks was stopped under load and started on the new code, with the SDK and checker of 0.1.0 running throughout: no violation and no failed enqueue in 89,840 tasks. 0.1.0 then refused the data and named the version. |
+| Assumptions | The code that calls SOFAJRaft, RocksDB, gRPC, Armeria and PostgreSQL was read, and the SQS adapter. The sources of JRaft (appends), Armeria (HTTP/2 defaults) and the JDBC driver (TLS) were opened for specific questions. RocksDB, gRPC and SQS were judged from knowledge of their documentation, which is weaker. |
+| Input files | 145 variants of the two config files, a workload and a token file, as editors and people write them. None was misread, and each refusal names the file. |
+| Design | A scan of all 703 source files for repeated lines, and one for identifiers that occur once |
+| Docs | In a fresh clone, on 2 busy cores with an empty Maven repository: `bin/fenceq demo` (72 s) and `bin/release` (109 s). The `curl` examples of the API pages ran, the Java fragments compiled, and every link resolved. |
+
+| Finding | Outcome |
+|---|---|
+| **The SQS adapter lost a task.** A dead-letter copy's task key derived from the queue's name, partition and task ID, which a re-created queue can repeat. The second copy was taken for a duplicate, and its source completed. It affected native producers only, because SQS sends have random message IDs. | Fixed with the queue's ID. The first test passed without the fix: only unused shards issue equal IDs. |
+| **Idle backlogs starved other queues** of index entries; see [monitoring.md](monitoring.md#ten-million-tasks) | Fixed |
+| The JDBC driver's default, `sslmode=prefer`, accepts any certificate and falls back to plaintext | A remote host now requires an explicit `sslmode` |
+| A backup reads all data, and left no audit record | Fixed for store nodes; PostgreSQL has its own log |
+| A node exited with status 1 after an unprotected address or another invalid value, so systemd would restart it forever | Status 2 |
+| `store verify` with only a follower's address retried silently for 10 minutes | It finds the leader |
+| `backup create` opened a TLS connection per shard: 22 s for an empty store on separate machines | It keeps one connection per node |
+| `systemd-analyze security` rated the unit 8.3, "exposed" | 1.5 with restricted system calls, under which the rolling restart and the restore ran |
+| Armeria closes an HTTP/2 connection after 400 resets in a minute, and gRPC libraries can report that as `RESOURCE_EXHAUSTED`, which the manual defined as not applied | The limit stays, as a defense. The manual says that only the trailer proves an outcome. |
+| After a restore, `ApproximateReceiveCount` is no longer the attempt, so an SQS client's fencing token can repeat | Documented |
+| `bench` reported "no broker answers" for a token that cannot read `/metrics`; a certificate reload logged a warning about a gauge; there was no `--version` | Fixed |
+| Options repeated in the two node commands and in the stress benchmarks; three unused methods | Merged; removed. The other repetitions are field lists and interface stubs. |
+
+## Build time
+
+`mvn verify` on idle 2-core virtual machines, one run each, on four machines whose speeds differ by up to about 20%:
+
+| Settings | Elapsed | CPU |
+|---|---|---|
+| None | 17:29 | 25:12 |
+| Maven's JVM with C1 and the serial collector | 15:33 | 20:12 |
+| The same for the test JVMs too (not kept) | Unfinished after 19 minutes | |
+| Both, and two modules at a time | 14:37 | 22:01 |
+
+About 60% of the time is the `cli` module, whose tests start real clusters. On 2 cores, six nodes take 15.0 s to start, and 9.5 s with a class
+data sharing archive, which takes about 25 s to create. The archive cannot hold classes from directories, so nodes list their jars first.
+Sharing clusters between those tests was rejected, because most of them kill nodes or need empty stores.

@@ -1,8 +1,8 @@
 # Monitoring, search and the operator's tools
 
-All timings are indications: they come from a 32-core machine that ran other builds and tests, at a load average of 40 to 100.
-The cluster had 3 brokers and 3 replicas, 40,000 queues in 40,000 ordering groups, and 780,000 unfinished tasks. Ten million tasks
-were not tried. No path below reads the backlog, apart from one page of a listing or of a ready index.
+The timings up to the last section are indications: they come from a 32-core machine that ran other builds and tests, at a load average of 40 to 100.
+The cluster had 3 brokers and 3 replicas, 40,000 queues in 40,000 ordering groups, and 780,000 unfinished tasks.
+No path below reads the backlog, apart from one page of a listing or of a ready index.
 
 ## Depth and age at 40,000 queues
 
@@ -73,3 +73,22 @@ attributes, and Trusted Types without a policy make the browser refuse any other
 focus and typed text. With 40,000 queues, pages loaded in 0.2-0.75 s in a new Chromium, and the first ones after a restart of
 all nodes in 1.2-1.7 s. The request for 50 queues took 15 ms. A linear latency axis
 was useless, because one slow interval at start-up flattened the rest.
+
+##
+
+`browser-tests/time-operations.js` fills 40,000 queues with 10 million tasks, and times the tools while `peer` runs on four other queues. Its
+first run, on an idle 32-core machine with TLS, found two problems.
+
+**The load could not keep up, even with no tool running:** 20,000 of 30,000 tasks/s, with a dispatch p99 of 2.2 s. The first guess was the
+broker's old generation, at 1.3 of 1.5 GiB, but only 0.3 GiB of it was live. The heap histogram showed 600,000 index entries instead. Queues
+without workers had taken the whole budget for index entries and never returned it, so a busy queue read its ready tasks 4 per round trip.
+
+| Option | Verdict |
+|---|---|
+| Shrink the least recently used windows | Not built: it changes an index from outside its own operations, and costs a list update per task |
+| Give a queue without workers no window | Not built: workers usually disappear after the window has grown |
+| Let an index overdraw the budget, with pages as large as its removals per second | Chosen. It costs nothing within the budget, and at most doubles it. In `BacklogTest`, 800 tasks take under 50 page reads instead of 199. |
+
+**Commands took 1.1 to 1.4 s.** TLS adds the loading of BoringSSL and of the JDK's security providers. That and the protobuf descriptors now load
+on other threads while picocli parses, and Netty no longer probes for Flight Recorder. The two changes were measured only together;
+[docs/monitoring.md](../docs/monitoring.md#speed) has the result.

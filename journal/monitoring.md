@@ -74,7 +74,7 @@ focus and typed text. With 40,000 queues, pages loaded in 0.2-0.75 s in a new Ch
 all nodes in 1.2-1.7 s. The request for 50 queues took 15 ms. A linear latency axis
 was useless, because one slow interval at start-up flattened the rest.
 
-##
+## Ten million tasks
 
 `browser-tests/time-operations.js` fills 40,000 queues with 10 million tasks, and times the tools while `peer` runs on four other queues. Its
 first run, on an idle 32-core machine with TLS, found two problems.

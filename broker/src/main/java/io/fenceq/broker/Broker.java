@@ -63,7 +63,10 @@ public final class Broker implements AutoCloseable {
             Function<EventLoop, CompletableFuture<Store>> storeConnector,
             Consumer<Throwable> onFatalError)
             throws IOException {
-        var coreLoop = new RoleLoop<BrokerCore>(EventLoops.createPacedEventLoop("fenceq-core"), onFatalError);
+        var coreLoop = new RoleLoop<BrokerCore>(
+                EventLoops.createPacedEventLoop(
+                        "fenceq-core", config.batchInterval().toNanos()),
+                onFatalError);
         try {
             return new Broker(config, security, coreLoop, storeConnector, onFatalError);
         } catch (IOException | RuntimeException e) {

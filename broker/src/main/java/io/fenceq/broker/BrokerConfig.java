@@ -3,6 +3,7 @@ package io.fenceq.broker;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.transport.Addresses;
+import java.time.Duration;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHost the host under which others reach both ports; null for the hosts that the broker listens on
  * @param clientThreadCount the number of event loops for client connections
  * @param bufferBudgetBytes the limit on all incomplete input from clients, and separately on their unread output
+ * @param batchInterval the time between iterations of a busy event loop. 5 ms halved the packets of 24 brokers and raised
+ *     their throughput by half, but delays a task several times, so the default is zero. Set it when the network's
+ *     packet rate is the limit. See journal/scale.md.
  */
 public record BrokerConfig(
         String name,
@@ -22,10 +26,12 @@ public record BrokerConfig(
         String peerListenAddress,
         @Nullable String advertisedHost,
         int clientThreadCount,
-        long bufferBudgetBytes) {
+        long bufferBudgetBytes,
+        Duration batchInterval) {
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._:-]{1,255}");
     private static final Pattern WILDCARD_HOST_PATTERN = Pattern.compile("[0.:]+");
     private static final int MAX_CLIENT_THREAD_COUNT = 256;
+    private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(10);
 
     public BrokerConfig {
         checkArgument(
@@ -45,6 +51,29 @@ public record BrokerConfig(
                 "the client thread count must be 1 to %s but is %s",
                 MAX_CLIENT_THREAD_COUNT,
                 clientThreadCount);
+        checkArgument(
+                !batchInterval.isNegative() && batchInterval.compareTo(MAX_BATCH_INTERVAL) <= 0,
+                "the batch interval must be 0 to %s ms but is %s ms",
+                MAX_BATCH_INTERVAL.toMillis(),
+                batchInterval.toMillis());
+    }
+
+    /** A broker without a batch interval. */
+    public BrokerConfig(
+            String name,
+            String listenAddress,
+            String peerListenAddress,
+            @Nullable String advertisedHost,
+            int clientThreadCount,
+            long bufferBudgetBytes) {
+        this(
+                name,
+                listenAddress,
+                peerListenAddress,
+                advertisedHost,
+                clientThreadCount,
+                bufferBudgetBytes,
+                Duration.ZERO);
     }
 
     /** Few threads, because each wake-up costs more CPU than the messages that it handles. */

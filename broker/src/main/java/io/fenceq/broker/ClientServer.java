@@ -60,7 +60,10 @@ final class ClientServer {
         InetSocketAddress socketAddress = new InetSocketAddress(address.getHost(), address.getPort());
         if (socketAddress.isUnresolved()) throw new IOException("cannot listen on " + address + ": unknown host");
 
-        eventLoops = EventLoops.createEventLoopGroup("fenceq-client", config.clientThreadCount());
+        eventLoops = EventLoops.createEventLoopGroup(
+                "fenceq-client",
+                config.clientThreadCount(),
+                config.batchInterval().toNanos());
         accessControl = new AccessControl(security.tokens());
         gatewayLoops = Streams.stream(eventLoops)
                 .map(eventLoop -> gatewayLoopFactory.apply((EventLoop) eventLoop))

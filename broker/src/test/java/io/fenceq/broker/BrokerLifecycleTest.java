@@ -29,6 +29,7 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -192,6 +193,22 @@ class BrokerLifecycleTest {
         try (Broker broker =
                 Broker.start(config, BrokerSecurity.NONE, eventLoop -> new CompletableFuture<>(), cause -> {})) {
             assertTrue(broker.getHttpAddress().matches(host.get() + ":[1-9][0-9]*"), broker.getHttpAddress());
+        }
+    }
+
+    @Test
+    void refusesBatchIntervalOutsideItsRange() {
+        for (int millis : List.of(-1, 11)) {
+            assertThrows(
+                    IllegalArgumentException.class,
+                    () -> new BrokerConfig(
+                            "a",
+                            "127.0.0.1:0",
+                            "127.0.0.1:0",
+                            null,
+                            1,
+                            BUFFER_BUDGET_BYTES,
+                            Duration.ofMillis(millis)));
         }
     }
 

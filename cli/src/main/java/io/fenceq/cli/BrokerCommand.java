@@ -61,6 +61,12 @@ final class BrokerCommand implements Callable<Integer> {
     int clientThreadCount = BrokerConfig.getDefaultClientThreadCount();
 
     @Option(
+            names = "--batch-millis",
+            paramLabel = "N",
+            description = "Under load, send once in N ms, at most 10. For large clusters that the packet rate limits.")
+    int batchMillis;
+
+    @Option(
             names = "--warm-up-seconds",
             paramLabel = "N",
             description = "Run tasks in this process for N seconds before joining, so that the JVM compiles the code."
@@ -97,7 +103,8 @@ final class BrokerCommand implements Callable<Integer> {
                 peerListenAddress,
                 advertisedHost,
                 clientThreadCount,
-                BrokerConfig.getDefaultBufferBudgetBytes());
+                BrokerConfig.getDefaultBufferBudgetBytes(),
+                Duration.ofMillis(batchMillis));
         node.logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();
         return node.runner.runNode(onFatalError -> {

@@ -28,19 +28,17 @@ public final class EventLoops {
 
     /** Returns an event loop with its own thread, whose name starts with {@code threadName}. */
     public static EventLoop createEventLoop(String threadName) {
-        return createEventLoopGroup(threadName, 1).next();
+        return createEventLoopGroup(threadName, 1, 0).next();
     }
 
     /** Returns an event loop that trades a short delay under load for larger batches; see {@link PacedEventLoop}. */
-    public static EventLoop createPacedEventLoop(String threadName) {
-        return createGroup(threadName, 1, PACED_INTERVAL_NANOS).next();
+    public static EventLoop createPacedEventLoop(String threadName, long minIntervalNanos) {
+        return createEventLoopGroup(threadName, 1, Math.max(PACED_INTERVAL_NANOS, minIntervalNanos))
+                .next();
     }
 
-    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
-        return createGroup(threadName, threadCount, 0);
-    }
-
-    private static EventLoopGroup createGroup(String threadName, int threadCount, long intervalNanos) {
+    /** Under load, each loop iterates once per {@code intervalNanos}; 0 sets no limit. */
+    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount, long intervalNanos) {
         IoHandlerFactory handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName), handlerFactory) {
             @Override

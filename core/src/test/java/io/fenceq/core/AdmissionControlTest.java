@@ -7,6 +7,7 @@ import io.fenceq.core.LoadModel.Load;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The owner's admission control against a modelled store. All rates and latencies are in virtual time. */
 class AdmissionControlTest {
@@ -121,6 +122,22 @@ class AdmissionControlTest {
         assertEquals(0, others.refusedCount);
         assertAtLeast(0.5 * 3 * CAPACITY, backlog.handOutCount);
         assertAtMost(200, others.getDispatchP99Millis());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void drainsABacklogFromADistantStoreAtFullSpeed(int enqueuesPerSecond) {
+        Load backlog = model.addLoad("backlog", 4);
+        backlog.tasksPerSecond = 4 * CAPACITY;
+        model.runSeconds(5);
+
+        backlog.tasksPerSecond = enqueuesPerSecond;
+        model.setRoundTripMillis(80, 80);
+        model.runSeconds(6);
+        backlog.startWorker(4_000);
+        model.runSeconds(4);
+        model.runSeconds(3);
+        assertAtLeast(0.7 * 3 * CAPACITY, backlog.handOutCount);
     }
 
     private static void assertAtLeast(double minimum, double actual) {

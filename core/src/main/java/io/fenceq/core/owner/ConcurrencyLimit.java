@@ -40,7 +40,7 @@ final class ConcurrencyLimit {
 
     // Probes start at multiples of these wall-clock periods, so that owners that share a store relieve it together.
     private static final long CHECK_PERIOD_MILLIS = 250;
-    private static final int CHECKS_PER_OVERLOADED_PROBE = 16;
+    private static final int CHECKS_PER_LATER_PROBE = 16;
     private static final int FIRST_PROBE_DIVISOR = 16;
     private static final int OVERLOADED_PROBE_DIVISOR = 4;
     private static final int MIN_PROBE_LIMIT = 16;
@@ -68,12 +68,14 @@ final class ConcurrencyLimit {
     private double latencyNanos;
     private double previousSampleNanos = MIN_SAMPLE_INTERVAL;
     private boolean isOverloaded;
+    private boolean hasHandOutWaited;
     private long lastWaitNanos;
 
     private ProbeState probeState = ProbeState.NONE;
     private double probeNanos;
     private long catchUpEndNanos;
     private long checkIndex;
+    private long probeIndex;
     private int waitingCountAtCheck;
     private double limitAtCheck;
 
@@ -100,6 +102,16 @@ final class ConcurrencyLimit {
         if (probeState == ProbeState.NONE) return (int) backlogLimit;
         double probeLimit = backlogLimit / (isOverloaded ? OVERLOADED_PROBE_DIVISOR : FIRST_PROBE_DIVISOR);
         return (int) Math.min(backlogLimit, Math.max(MIN_PROBE_LIMIT, probeLimit));
+    }
+
+    /**
+     * Returns whether a backlog may add to {@code pendingCount} hand-outs. They have twice the limit of the enqueues, so that
+     * a backlog shrinks under overload. That limit protects the latency of enqueues, and so ends without them.
+     */
+    boolean admitHandOut(int pendingCount) {
+        if (pendingCount < 2 * getBacklogLimit()) return true;
+        hasHandOutWaited = true;
+        return context.getNanos() - sampleStartNanos > RECOVERY_TIME + 2 * latencyNanos;
     }
 
     boolean isOverloaded() {
@@ -144,16 +156,19 @@ final class ConcurrencyLimit {
             previousSampleNanos = sampleNanos;
             if (nowNanos - lastWaitNanos > RECOVERY_TIME) isOverloaded = false;
             if (sampleNanos < baseNanos) baseNanos += BASE_FALL_WEIGHT * (sampleNanos - baseNanos);
-            else if (waitingCount == 0 && !isOverloaded) baseNanos += BASE_RISE_WEIGHT * (sampleNanos - baseNanos);
+            else if (waitingCount == 0 && !hasHandOutWaited && !isOverloaded)
+                baseNanos += BASE_RISE_WEIGHT * (sampleNanos - baseNanos);
             backlogTasksPerNano += THROUGHPUT_WEIGHT * (backlogLimit / sampleNanos - backlogTasksPerNano);
 
             // An unused limit falls, so that a sudden flood finds it near a concurrency that is known to work.
             double ceiling = Math.min(maxLimit, Math.max(0.9 * limit, idleLimit + 2 * meanConcurrency));
+            if (hasHandOutWaited && !isOverloaded) ceiling = maxLimit;
             Target target = isOverloaded && !isIsolating ? OVERLOADED : NORMAL;
             limit = Math.min(ceiling, computeLimit(limit, target));
             backlogLimit =
                     Math.min(limit, computeLimit(backlogLimit, isOverloaded && isIsolating ? ISOLATING : target));
             startProbeIfDue(waitingCount);
+            hasHandOutWaited = false;
         }
     }
 
@@ -168,10 +183,16 @@ final class ConcurrencyLimit {
     private void startProbeIfDue(int waitingCount) {
         long index = context.getWallMillis() / CHECK_PERIOD_MILLIS;
         if (index == checkIndex) return;
-        boolean isDue = isOverloaded
-                ? index / CHECKS_PER_OVERLOADED_PROBE != checkIndex / CHECKS_PER_OVERLOADED_PROBE
-                : waitingCountAtCheck > 0 && waitingCount >= 0.9 * waitingCountAtCheck && limit < 1.1 * limitAtCheck;
-        if (isDue && waitingCount > 0 && context.getNanos() >= catchUpEndNanos) probeState = ProbeState.DRAINING;
+        boolean isPeriodOver = index / CHECKS_PER_LATER_PROBE != checkIndex / CHECKS_PER_LATER_PROBE;
+        boolean isDue;
+        if (waitingCount == 0)
+            isDue = hasHandOutWaited && limit < idleLimit && Math.abs(index - probeIndex) >= CHECKS_PER_LATER_PROBE;
+        else if (isOverloaded) isDue = isPeriodOver;
+        else isDue = waitingCountAtCheck > 0 && waitingCount >= 0.9 * waitingCountAtCheck && limit < 1.1 * limitAtCheck;
+        if (isDue && context.getNanos() >= catchUpEndNanos) {
+            probeState = ProbeState.DRAINING;
+            probeIndex = index;
+        }
         checkIndex = index;
         waitingCountAtCheck = waitingCount;
         limitAtCheck = limit;
@@ -193,7 +214,7 @@ final class ConcurrencyLimit {
             backlogLimit = limit;
             catchUpEndNanos = context.getNanos() + Math.min((long) (20 * sampleNanos), MAX_CATCH_UP);
         } else {
-            isOverloaded = true;
+            isOverloaded = context.getNanos() - lastWaitNanos <= RECOVERY_TIME;
         }
     }
 

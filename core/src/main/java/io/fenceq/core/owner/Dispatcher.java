@@ -200,10 +200,10 @@ final class Dispatcher {
                 && partition.countTasks(TaskState.LEASED) > maxLeases / RESERVED_LEASE_SHARES;
     }
 
-    /** A backlog drains within twice the limit of the enqueues, so it shrinks but does not delay other queues. */
+    /** A backlog would otherwise take every slot of its workers at once, and delay the other queues. */
     private boolean exceedsBacklogLimit(QueuePartition partition) {
         return partition.countTasks(TaskState.READY) > MIN_BACKLOG
-                && reservedCount >= enqueues.getHandOutLimit(partition.getShardId());
+                && !enqueues.admitHandOut(partition.getShardId(), reservedCount);
     }
 
     private void markChanged(Subscription subscription) {

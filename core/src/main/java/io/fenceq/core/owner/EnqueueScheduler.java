@@ -131,8 +131,8 @@ final class EnqueueScheduler {
         return waitingWeight;
     }
 
-    int getBacklogLimit() {
-        return limit.getBacklogLimit();
+    boolean admitHandOut(int pendingCount) {
+        return limit.admitHandOut(pendingCount);
     }
 
     void startWaitingEnqueues() {

@@ -24,9 +24,9 @@ final class EnqueueSchedulers {
         for (EnqueueScheduler scheduler : schedulers) scheduler.startWaitingEnqueues();
     }
 
-    /** Returns how many hand-outs of the owner may await their commit before the backlogs of {@code shard} must wait. */
-    int getHandOutLimit(int shard) {
-        return 2 * getScheduler(shard).getBacklogLimit() * schedulers.size();
+    /** Returns whether a backlog of {@code shard} may add to the owner's {@code pendingCount} uncommitted hand-outs. */
+    boolean admitHandOut(int shard, int pendingCount) {
+        return getScheduler(shard).admitHandOut(pendingCount / schedulers.size());
     }
 
     private int sumWaitingWeight() {

@@ -119,3 +119,27 @@ One replica ran on a 3 GiB tmpfs, and a producer enqueued 16 B tasks until it wa
 
 A drain grows the rows before it shrinks them: by 2.7 GiB in the first quarter of 20 million tasks, and by 1.8 GiB in the first 1.5 million of
 100 million.
+
+## Other sizes, after all changes
+
+The load average was about 50, so latencies follow the other work. 48 queues unless stated.
+
+| Tasks | Replicas | Fill (tasks/s) | Enqueue p99, empty and full (ms) | Takeover (s) | Drain (tasks/s) | Pause at a takeover during the drain (s) |
+|---|---|---|---|---|---|---|
+| 1 million of 16 B, on 500,000 keys | 3 | 137,000 | 23, 27 | 0.19 | 79,100 | |
+| 10 million of 16 B, on 500,000 keys | 3 | 90,500 | 27, 149 | 0.42 | 45,700 | 1.91 |
+| 20 million of 256 B, on 5 million keys | 1 | 84,400 | 19, 24 | 0.25 | 67,400 | 2.23 |
+| The same, on an otherwise idle VM whose host was contended | 3 | 74,600 | Not recorded, 685 | 0.13 | 63,800 | 1.38 |
+| 100 million of 16 B, at a load average of up to 95 | 1 | 109,400 | 7, 11 | 0.27 | 32,400 | 7.23 |
+
+Only the first run was drained completely. The fourth was interrupted before its last checks; the others passed them. The worst latencies came
+with three replicas compacting on one disk, as did the missed goal at 200 million task keys, where the log's `fdatasync` p99 rose from 0.7 to
+5.4 ms. That run also lowered `--memory-mib`, which shrinks the base level and so starts compactions. A rate limit on compaction is the next
+thing to try.
+
+| One queue, one replica | Result |
+|---|---|
+| One blocked key, 10 million deep | Dispatch p99 of the queue's other keys: 26 ms, against 15 when empty. Takeover 0.42 s. The key then drained at 128 tasks/s, one commit each. |
+| 1 million blocked keys, each with a successor | 18 ms against 58. Takeover 0.56 s. A retry by filter repaired 12,000 tasks/s, and the drain ran at 20,000/s. |
+
+The effect on `peer` above its capacity was not measured. Its few keys stay cached, so it gains only the task rows' reads.

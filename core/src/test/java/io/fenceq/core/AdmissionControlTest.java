@@ -33,6 +33,17 @@ class AdmissionControlTest {
         assertAtMost(10 + 4 * maxMillis, load.getDispatchP99Millis());
     }
 
+    /** The slots suffice for the capacity only while latency is low, so enqueues must not outrun the hand-outs. */
+    @Test
+    void keepsTheStoreBusyWithCompletionsWhenWorkersHaveFewSlots() {
+        Load load = model.addLoad("load", 4).startWorker(128);
+        load.tasksPerSecond = 3 * CAPACITY;
+        model.runSeconds(6);
+        model.runSeconds(5);
+        // The capacity for tasks that wait for a slot, which write three rows instead of two.
+        assertAtLeast(2.0 / 3 * 5 * CAPACITY, load.handOutCount);
+    }
+
     @Test
     void keepsItsThroughputBetweenFrequentPauses() {
         Load load = model.addLoad("load", 4).startWorker();

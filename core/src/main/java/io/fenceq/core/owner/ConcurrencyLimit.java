@@ -23,7 +23,15 @@ final class ConcurrencyLimit {
 
     private static final Target NORMAL = new Target(2.5, 40 * MILLISECOND);
     private static final Target OVERLOADED = new Target(2.5, 10 * MILLISECOND);
-    private static final Target ISOLATING = new Target(1.2, 1 * MILLISECOND);
+    private static final Target TIGHT = new Target(1.2, 1 * MILLISECOND);
+
+    // Completions per enqueued task under overload.
+    private static final double MIN_RATIO_WITH_WORKERS = 0.1;
+    private static final double TARGET_RATIO = 0.75;
+    private static final double TARGET_RATIO_WITH_BACKLOG = 2;
+
+    private static final int HAND_OUTS_PER_ENQUEUE = 2;
+    private static final int HAND_OUTS_PER_OVERLOADED_ENQUEUE = 4;
 
     private static final long MIN_SAMPLE_INTERVAL = 20 * MILLISECOND;
     private static final double MIN_ADJUSTMENT = 0.25;
@@ -59,6 +67,7 @@ final class ConcurrencyLimit {
     }
 
     private final Context context;
+    private final CompletionRatio completionRatio;
     private final int maxLimit;
     private final int idleLimit;
     private double limit;
@@ -68,11 +77,13 @@ final class ConcurrencyLimit {
     private double latencyNanos;
     private double previousSampleNanos = MIN_SAMPLE_INTERVAL;
     private boolean isOverloaded;
+    private boolean hasBacklog;
     private boolean hasHandOutWaited;
     private long lastWaitNanos;
 
     private ProbeState probeState = ProbeState.NONE;
     private double probeNanos;
+    private boolean hasDrainedInProbe;
     private long catchUpEndNanos;
     private long checkIndex;
     private long probeIndex;
@@ -86,15 +97,20 @@ final class ConcurrencyLimit {
 
     ConcurrencyLimit(Context context, int maxLimit) {
         this.context = context;
+        completionRatio = new CompletionRatio(context.metrics);
         this.maxLimit = Math.max(1, maxLimit);
         idleLimit = Math.max(1, maxLimit / 8);
         limit = idleLimit;
         backlogLimit = idleLimit;
     }
 
-    /** Returns the limit of the enqueues that have not waited. */
-    int getLimit() {
-        return (int) limit;
+    /**
+     * Returns the limit of the enqueues that have not waited, beside {@code backlogCount} running ones that have. Under
+     * overload it is at least a quarter of the full limit, which a heavy queue would otherwise take whenever none of its
+     * enqueues waits.
+     */
+    int getLimit(int backlogCount) {
+        return (int) (isOverloaded ? Math.max(1 + limit / 4, limit - backlogCount) : limit);
     }
 
     /** Returns the limit of those that have. It is lower during a probe, and while a flooded queue is isolated. */
@@ -105,11 +121,14 @@ final class ConcurrencyLimit {
     }
 
     /**
-     * Returns whether a backlog may add to {@code pendingCount} hand-outs. They have twice the limit of the enqueues, so that
+     * Returns whether a backlog of {@code readyCount} tasks may add to {@code pendingCount} hand-outs. They have a multiple of the limit of the enqueues, so that
      * a backlog shrinks under overload. That limit protects the latency of enqueues, and so ends without them.
      */
-    boolean admitHandOut(int pendingCount) {
-        if (pendingCount < 2 * getBacklogLimit()) return true;
+    boolean admitHandOut(long readyCount, int pendingCount) {
+        hasDrainedInProbe = true;
+        hasBacklog |= readyCount > idleLimit + 2 * limit;
+        int factor = isOverloaded ? HAND_OUTS_PER_OVERLOADED_ENQUEUE : HAND_OUTS_PER_ENQUEUE;
+        if (pendingCount < factor * getBacklogLimit()) return true;
         hasHandOutWaited = true;
         return context.getNanos() - sampleStartNanos > RECOVERY_TIME + 2 * latencyNanos;
     }
@@ -139,6 +158,7 @@ final class ConcurrencyLimit {
         if (probeState != ProbeState.DRAINING || count > getBacklogLimit()) return;
         probeState = ProbeState.MEASURING;
         probeNanos = Double.MAX_VALUE;
+        hasDrainedInProbe = false;
         startSample();
     }
 
@@ -163,20 +183,35 @@ final class ConcurrencyLimit {
             // An unused limit falls, so that a sudden flood finds it near a concurrency that is known to work.
             double ceiling = Math.min(maxLimit, Math.max(0.9 * limit, idleLimit + 2 * meanConcurrency));
             if (hasHandOutWaited && !isOverloaded) ceiling = maxLimit;
-            Target target = isOverloaded && !isIsolating ? OVERLOADED : NORMAL;
-            limit = Math.min(ceiling, computeLimit(limit, target));
-            backlogLimit =
-                    Math.min(limit, computeLimit(backlogLimit, isOverloaded && isIsolating ? ISOLATING : target));
+            double ratio = completionRatio.updateRatio();
+            double adjustment =
+                    isOverloaded && !isIsolating ? computeOverloadedAdjustment(ratio) : computeAdjustment(NORMAL);
+            limit = Math.min(ceiling, limit * adjustment + INCREMENT);
+            if (isOverloaded && isIsolating) adjustment = computeAdjustment(TIGHT);
+            backlogLimit = Math.min(limit, backlogLimit * adjustment + INCREMENT);
             startProbeIfDue(waitingCount);
+            hasBacklog = false;
             hasHandOutWaited = false;
         }
     }
 
     /** Latency is at most proportional to the limit, and the root damps the delay of the feedback. */
-    private double computeLimit(double oldLimit, Target target) {
+    private double computeAdjustment(Target target) {
         double adjustment = Math.sqrt(target.computeNanos(baseNanos) / latencyNanos);
         double maxAdjustment = isOverloaded ? MAX_OVERLOADED_ADJUSTMENT : MAX_ADJUSTMENT;
-        return oldLimit * Math.max(MIN_ADJUSTMENT, Math.min(adjustment, maxAdjustment)) + INCREMENT;
+        return Math.max(MIN_ADJUSTMENT, Math.min(adjustment, maxAdjustment));
+    }
+
+    /**
+     * Workers have a fixed number of slots, so latency limits their rate, and a task that waits for one costs more. While
+     * completions are behind, the limit therefore falls, but not below the tight target: beyond it, the workers themselves
+     * are slow.
+     */
+    private double computeOverloadedAdjustment(double ratio) {
+        double adjustment = computeAdjustment(OVERLOADED);
+        double targetRatio = hasBacklog ? TARGET_RATIO_WITH_BACKLOG : TARGET_RATIO;
+        if (ratio < MIN_RATIO_WITH_WORKERS || ratio >= targetRatio) return adjustment;
+        return Math.min(adjustment, Math.max(computeAdjustment(TIGHT), Math.sqrt(ratio / targetRatio)));
     }
 
     /** An owner that is catching up after a pause, or whose limit is still rising, needs no probe. */
@@ -206,9 +241,11 @@ final class ConcurrencyLimit {
         probeState = ProbeState.NONE;
         waitingCountAtCheck = 0;
         boolean wasBaseTooLow = sampleNanos > NORMAL.computeNanos(baseNanos) / 2;
-        // A later probe leaves some queueing, which would raise the tight target of an isolation each time.
-        if (!isOverloaded || !isIsolating || sampleNanos < baseNanos || sampleNanos > 2 * baseNanos)
-            baseNanos = sampleNanos;
+        // A later probe leaves some queueing, which would raise the tight target each time.
+        if (!isOverloaded
+                || !(isIsolating || hasDrainedInProbe)
+                || sampleNanos < baseNanos
+                || sampleNanos > 4 * baseNanos) baseNanos = sampleNanos;
         if (!isOverloaded && wasBaseTooLow) {
             limit = Math.max(limit, idleLimit);
             backlogLimit = limit;

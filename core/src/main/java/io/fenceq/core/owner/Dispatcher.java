@@ -202,8 +202,8 @@ final class Dispatcher {
 
     /** A backlog would otherwise take every slot of its workers at once, and delay the other queues. */
     private boolean exceedsBacklogLimit(QueuePartition partition) {
-        return partition.countTasks(TaskState.READY) > MIN_BACKLOG
-                && !enqueues.admitHandOut(partition.getShardId(), reservedCount);
+        long readyCount = partition.countTasks(TaskState.READY);
+        return readyCount > MIN_BACKLOG && !enqueues.admitHandOut(partition.getShardId(), readyCount, reservedCount);
     }
 
     private void markChanged(Subscription subscription) {

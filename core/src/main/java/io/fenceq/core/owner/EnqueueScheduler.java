@@ -22,7 +22,7 @@ import java.util.function.IntSupplier;
  * rather than in the core thread and the store, where it would delay completions and all queues.
  *
  * <p>An enqueue starts at once if its queue has none waiting and the {@link ConcurrencyLimit} allows it. The others wait
- * and start round-robin by queue, within a second limit of the same size. So a flooded queue soon has enqueues waiting,
+ * and start round-robin by queue, within a second limit of at most that size. So a flooded queue soon has enqueues waiting,
  * and leaves the first limit to the other queues. Once too many wait, the queues with the most are refused.
  */
 final class EnqueueScheduler {
@@ -105,7 +105,7 @@ final class EnqueueScheduler {
             BiConsumer<ShardRequest, Consumer<ShardResponse.Builder>> handler) {
         var enqueue = new Enqueue(request, responder, handler);
         WaitingQueue queue = rotation.isEmpty() ? null : queuesById.get(request.getQueueIds(0));
-        if (queue == null && immediateWeight < limit.getLimit()) {
+        if (queue == null && immediateWeight < limit.getLimit(releasedWeight)) {
             immediateWeight += enqueue.weight;
             lastImmediateNanos = enqueue.sinceNanos;
             handler.accept(request, enqueue);
@@ -131,8 +131,8 @@ final class EnqueueScheduler {
         return waitingWeight;
     }
 
-    boolean admitHandOut(int pendingCount) {
-        return limit.admitHandOut(pendingCount);
+    boolean admitHandOut(long readyCount, int pendingCount) {
+        return limit.admitHandOut(readyCount, pendingCount);
     }
 
     void startWaitingEnqueues() {
@@ -203,6 +203,6 @@ final class EnqueueScheduler {
                 .setResponse(Problems.createResponse(
                         ErrorCode.OVERLOADED,
                         "the owner " + context.nodeName + " has too many waiting enqueues: waitingCount="
-                                + waitingWeight + ", concurrencyLimit=" + limit.getLimit())));
+                                + waitingWeight + ", concurrencyLimit=" + limit.getBacklogLimit())));
     }
 }

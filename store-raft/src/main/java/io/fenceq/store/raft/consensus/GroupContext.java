@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,18 @@ record GroupContext(
         NodeIdentity identity,
         EventLoop eventLoop,
         ExecutorService workers,
-        Consumer<Throwable> onFatalError) {
+        Consumer<Throwable> onFatalError)
+        implements ReplicationPacer.Timer {
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The task is never cancelled.
+    public void scheduleTask(Runnable task, long delayNanos) {
+        eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    }
 
     Path getDirectory() {
         return options.directory().resolve("group-" + group);
@@ -68,7 +80,8 @@ record GroupContext(
         }
     }
 
-    private static boolean tryExecute(Executor executor, Runnable task) {
+    /** Returns false if {@code executor} rejects the task. */
+    static boolean tryExecute(Executor executor, Runnable task) {
         try {
             executor.execute(task);
             return true;

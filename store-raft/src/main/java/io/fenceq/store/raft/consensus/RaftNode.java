@@ -11,13 +11,18 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Raft library's node for one group, and the gate that its requests pass in both directions. */
@@ -32,6 +37,8 @@ final class RaftNode {
     private final ElectionPolicy electionPolicy;
     private final EventLoopExecutor executor;
     private final NodeImpl node;
+    private final ReplicationPacer pacer;
+    private final List<LibraryQueue> queues = new ArrayList<>();
     private long lastCommitNanos = System.nanoTime();
 
     RaftNode(GroupContext context, GroupStorage storage, Recovery recovery, PeerNetwork network) {
@@ -50,11 +57,18 @@ final class RaftNode {
         PeerId peerId = NodeNames.toPeerId(context.getNodeName());
         NodeManager.getInstance().addAddress(peerId.getEndpoint());
         this.node = new NodeImpl(groupId, peerId);
+        this.pacer = new ReplicationPacer(context, network::sendRequest, storage.getLog()::getLastLogIndex);
     }
 
     /** Blocks, so call it outside the event loop. */
-    void start(EntryApplier<?> applier) throws IOException {
-        SnapshotStorage snapshots = new OnDemandSnapshots(context, storage, network);
+    void start(EntryApplier<?> applier, BooleanSupplier canWriteOnEventLoop, BooleanSupplier canApplyOnEventLoop)
+            throws IOException {
+        // The library asks for the snapshot storage between creating its queues and using them.
+        Supplier<SnapshotStorage> snapshots = () -> {
+            queues.add(new LibraryQueue(context, node, LibraryQueue.Kind.LOG, canWriteOnEventLoop));
+            queues.add(new LibraryQueue(context, node, LibraryQueue.Kind.APPLY, canApplyOnEventLoop));
+            return new OnDemandSnapshots(context, storage, network);
+        };
         RaftNodeOptions options = new RaftNodeOptions(context, storage, snapshots, this::sendRequest);
         options.setFsm(applier);
         if (!node.init(options)) {
@@ -72,12 +86,23 @@ final class RaftNode {
         return storage;
     }
 
+    /** A change of members needs two majorities, so no follower is deferred during one. */
+    void onTick() {
+        GroupStatus.Builder status = storage.createStatus();
+        pacer.setMembers(
+                status.getOldMembersCount() > 0
+                        ? List.of()
+                        : status.getMembersList().stream()
+                                .filter(name -> !name.equals(context.getNodeName()))
+                                .toList());
+    }
+
     private void sendRequest(String peerName, Message request, Consumer<Message> callback) {
         if (request instanceof AppendEntriesRequest append) {
             context.runOnEventLoop(() -> {
                 electionPolicy.recordLeader(context.getNodeName());
                 recovery.recordSentEntries(append);
-                network.sendRequest(peerName, request, callback);
+                pacer.sendRequest(peerName, append, callback);
             });
         } else if (request instanceof RequestVoteRequest vote) {
             // The library treats a vote that is never answered like a rejected one.
@@ -140,6 +165,7 @@ final class RaftNode {
         executor.allowBlockingTasks();
         node.shutdown();
         node.join();
+        queues.forEach(LibraryQueue::close);
     }
 
     private static final class ResponseClosure extends RpcRequestClosure {

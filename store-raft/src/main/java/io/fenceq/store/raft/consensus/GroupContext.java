@@ -7,7 +7,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +23,7 @@ record GroupContext(
         NodeIdentity identity,
         EventLoop eventLoop,
         ExecutorService workers,
-        Consumer<Throwable> onFatalError)
-        implements ReplicationPacer.Timer {
-    @Override
-    public long getNanos() {
-        return System.nanoTime();
-    }
-
-    @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The task is never cancelled.
-    public void scheduleTask(Runnable task, long delayNanos) {
-        eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
-    }
-
+        Consumer<Throwable> onFatalError) {
     Path getDirectory() {
         return options.directory().resolve("group-" + group);
     }

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Packs commands into log entries, on the event loop. An idle group appends a command within the same loop iteration.
  * A busy group starts one entry per {@link #MIN_ENTRY_INTERVAL_NANOS}, or one whenever it is full, because an entry costs
- * an fsync and several thread wake-ups on every replica, whatever its size. See journal/raft-library.md.
+ * an fsync and several thread wake-ups on every replica, whatever its size. See journal/commit-path.md.
  *
  * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands.
  */
@@ -24,7 +24,7 @@ final class ProposalBatcher<R> {
     static final byte CHECKSUM_ENTRY = 2;
 
     private static final int MAX_ENTRIES_IN_FLIGHT = 3;
-    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -95,6 +95,7 @@ final class ProposalBatcher<R> {
         return canAppend() && (waitingBytes >= MAX_ENTRY_BYTES || System.nanoTime() - nextEntryNanos >= 0);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
     private void startIntervalTimer() {
         if (canAppend() && !isAppendQueued && !isTimerRunning) {
             isTimerRunning = true;
@@ -102,7 +103,7 @@ final class ProposalBatcher<R> {
                 isTimerRunning = false;
                 appendEntries();
             };
-            context.scheduleTask(timedAppend, nextEntryNanos - System.nanoTime());
+            context.eventLoop().schedule(timedAppend, nextEntryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 

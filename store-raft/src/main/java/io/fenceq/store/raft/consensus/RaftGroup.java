@@ -77,7 +77,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             Running current = running;
             if (current != null) {
                 if (context.group() == 0) context.identity().saveMemberAddresses(getMemberAddresses());
-                current.node().onTick();
+
                 current.maintenance().onTick();
                 current.memberChanges().onTick();
             }

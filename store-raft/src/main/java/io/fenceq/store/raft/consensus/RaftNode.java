@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
-import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +36,7 @@ final class RaftNode {
     private final ElectionPolicy electionPolicy;
     private final EventLoopExecutor executor;
     private final NodeImpl node;
-    private final ReplicationPacer pacer;
+
     private final List<LibraryQueue> queues = new ArrayList<>();
     private long lastCommitNanos = System.nanoTime();
 
@@ -57,7 +56,6 @@ final class RaftNode {
         PeerId peerId = NodeNames.toPeerId(context.getNodeName());
         NodeManager.getInstance().addAddress(peerId.getEndpoint());
         this.node = new NodeImpl(groupId, peerId);
-        this.pacer = new ReplicationPacer(context, network::sendRequest, storage.getLog()::getLastLogIndex);
     }
 
     /** Blocks, so call it outside the event loop. */
@@ -86,23 +84,12 @@ final class RaftNode {
         return storage;
     }
 
-    /** A change of members needs two majorities, so no follower is deferred during one. */
-    void onTick() {
-        GroupStatus.Builder status = storage.createStatus();
-        pacer.setMembers(
-                status.getOldMembersCount() > 0
-                        ? List.of()
-                        : status.getMembersList().stream()
-                                .filter(name -> !name.equals(context.getNodeName()))
-                                .toList());
-    }
-
     private void sendRequest(String peerName, Message request, Consumer<Message> callback) {
         if (request instanceof AppendEntriesRequest append) {
             context.runOnEventLoop(() -> {
                 electionPolicy.recordLeader(context.getNodeName());
                 recovery.recordSentEntries(append);
-                pacer.sendRequest(peerName, append, callback);
+                network.sendRequest(peerName, request, callback);
             });
         } else if (request instanceof RequestVoteRequest vote) {
             // The library treats a vote that is never answered like a rejected one.

@@ -47,7 +47,7 @@ which the noise does not hide:
 Tried without gain: `O_DIRECT` and `O_DSYNC` (180 to 230 µs of CPU per 13 KB write on the busy machine, against 210 to 220 µs buffered).
 Not built: one log shared by all groups. The default is one group, where it would save nothing.
 
-What remains per entry on each replica is the log thread's wake-up and the two waits inside `fdatasync`. The sync marker
+[commit-path.md](commit-path.md) has the later changes to this path. What remained per entry on each replica was the log thread's wake-up and the two waits inside `fdatasync`. The sync marker
 ([raft-recovery.md](raft-recovery.md)) costs 30 to 40 µs per fsync on the busy machine; we keep it.
 
 ## Failover

@@ -92,4 +92,4 @@ without workers had taken the whole budget for index entries and never returned 
 **Commands took 1.1 to 1.4 s.** TLS adds the loading of BoringSSL and of the JDK's security providers. That and the protobuf descriptors now load
 on other threads while picocli parses, and Netty no longer probes for Flight Recorder. On the busy machine, the serial collector and excluding picocli's SQL converters gained nothing, and the JDK's TLS
 provider cost 0.17 s more. The kept changes were measured only together;
-[docs/monitoring.md](../docs/monitoring.md#speed) has the result.
+`task list` then took 0.92 s on a small cluster on the busy machine (median of 12).

@@ -1,6 +1,6 @@
 # Overload
 
-Every timing here is an indication from a busy, shared machine (load average 12 to 90 on 32 cores), one run each, with
+The first design, down to "The throttle's minimum", is replaced by [admission at the owner](#admission-at-the-owner). Every timing of that first part is an indication from a busy, shared machine (load average 12 to 90 on 32 cores), one run each, with
 `bin/benchmark overload`. Latencies from it say little; the counts of accepted, refused and timed-out enqueues say more.
 
 ## Problem
@@ -59,12 +59,6 @@ its cause was not found. `MemoryCapTest` hands 384 MiB to one worker through 192
 8 MiB of protobuf can hold 4 million empty messages, which take far more memory once parsed, and the batch length was checked
 only after parsing. This was found by reading the code. Messages over 64 KiB are now scanned first, and JSON has a token limit.
 
-## Not solved
-
-- A saturated store, with idle brokers, meets only the fixed limits.
-- The limit is at least 128 per pair of brokers, so in a cluster of hundreds only the fixed limits protect one owner.
-- A flood that saturates a core thread raises the latency of every queue on it. The throttle bounds that, but not to twice the idle value.
-
 ## The throttle's minimum
 
 On separate machines, the first throttle started while the JVMs were cold and never ended ([scale.md](scale.md)). It lowered the limit
@@ -73,3 +67,55 @@ less than the reference load. The limit now falls only above the lag that starts
 both; the runs above and those on separate machines were not repeated. On one quiet machine, `peer` at 100,000 tasks/s had
 completed 71,000/s with 606,000 failed enqueues, and a rate search had ended at 71,875. After this change, with a JVM warm-up at
 45,000/s and the lower tenuring threshold, 100,000/s passed with a p99 of 13.1 ms. The three were not separated.
+
+## Admission at the owner
+
+The throttle saw only the lag of core threads. `peer` at 1.5 times its capacity fell to 47% of it with 796,000 failed enqueues, and a
+flood raised other queues' p99 about fivefold. Three kinds of evidence were used: `LoadModel`, a deterministic model of one broker whose
+store is one server behind a round trip; runs on an idle machine, one each; and profiles from a busy one.
+
+| Option | Result |
+|---|---|
+| A window per gateway and owner | Not built. With hundreds of gateways each has too few samples, and none can compare queues. |
+| A fixed latency target | Not built. It starves a slow disk or a long round trip, as the first throttle did. |
+| A limit at the owner, by latency above a probed base | Chosen. Enqueues beyond it wait rather than fail, so a burst or a bulk producer is not refused. |
+| Always a tight target | Not built. A load between the tight throughput and the capacity would be refused forever after one pause, because its retries keep it high. So only a flood of new task keys gets the tight target. |
+
+### Causes that were found
+
+| Cause | How it showed | Change |
+|---|---|---|
+| Resent commits saturate a slow store | In the model, 3 times capacity delivered 6 to 9%. Separate machines showed the same; see [scale.md](scale.md). | A late answer postpones the other deadlines (18 to 48%). With longer deadlines for large requests, a smaller idle limit and a probe that waits for latency to stop falling: 75 to 94%. |
+| A busy SDK event loop read no socket for 1 s | 900,000 calls timed out while the owners' latency was about 30 ms. One client thread spent its time failing them. | A task quantum of 1 ms, and 512 calls per iteration. Timeouts fell to 21,000 (busy machine). Workers on such a loop stalled too. |
+| Refusals take the gateway's CPU | About 3 µs each in a profile. With 6 cores and 261,000/s on one queue, 23% of the other queues' enqueues were refused. | The Java SDK throttles too, and a flood no longer lowers the other queues' limit: 0.8%. |
+| The first overload deoptimizes the JVMs | The brokers' compiler threads took 1.6 of 6 cores. | None. `-XX:PerMethodTrapLimit=0` was tried, and made allocating a lambda a runtime call. The benchmark warms that path up. |
+| The limit on a backlog's hand-outs stayed low without enqueues | Found by reading; the model drained at 20% of capacity. | It ends 1 s after the last sample, and waiting hand-outs can start a probe: 74 to 82%. |
+| Enqueues outrun workers | On 12 idle cores, 167,000/s were accepted and 88,000/s delivered. 6,000 slots at a cycle of 70 ms give that rate. | The limit also follows completions per enqueue. In the model with 128 slots: from 28% to 72%. Not measured on an idle machine. |
+
+### Runs on an idle machine
+
+| Version | Cores | Capacity | Delivered at 3 times | Other queues' p99: at half load, beside a flood |
+|---|---|---|---|---|
+| First, without warm-up of the overload | 6 | 103,000 | 67% | 44, 203 ms |
+| Targets relative to the base, SDK event loop fixed | 6 | 104,000 | 78% | 28, 239 ms |
+| | 12 | 166,000 | 67% (2.1 times offered) | 34, 39 ms |
+| SDK throttle; one slow sample ignored | 6 | 100,000 | 56% | 26, 104 ms |
+| | 12 | 158,000 | 55% | 10, 82 ms |
+
+**Wrong guess: that single pauses kept the limit too low.** The last version ignores one slow sample, and delivered less. It also had
+the SDK's throttle and a different benchmark, and these were not separated. Its owners had taken a base of 9 ms rather than 4, so their
+target was looser, and more was accepted than the workers could take.
+
+`peer` with 12 partitions per queue on 12 cores completed 123,000/s of 150,000 offered with no failed enqueue, in the first version. At
+300,000 offered it completed 17,000/s; that version still had the SDK's event loop defect. The last version completed 68,000/s of
+260,000 offered, on a contended host and with JVMs that were hardly warm. With 10 ms added to every store call, the second version
+refused nothing at half load.
+
+### Not solved
+
+- Neither 80% of capacity nor a doubled p99 has been shown on a real cluster. The model reaches 96 to 99% with enough slots, and 1.6 times the p99.
+- Young collections of 10 to 60 ms came about once a second during a flood on 6 cores. Waiting requests survive them. They alone exceed twice an idle p99.
+- Stalled workers with tasks of 256 KiB raised other queues' p99 to over 100 ms while p50 stayed. The cause was not found.
+- A probe's base includes the queueing that other owners and the light queues cause, so it is often too high.
+- A saturated gateway thread is not measured. It only reads less from each connection.
+- The TypeScript SDK has no throttle of its own.

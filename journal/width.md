@@ -56,3 +56,10 @@ flat, and mostly in Armeria and Netty.
 - **Skews.** 2,000 queues with a Zipf exponent of 1.5, one key at 100 tasks/s, one partition without keys, and one ordering group of 200
   queues showed nothing above the noise at 5,000 tasks/s.
 - **Slow handlers.** 120,000 leases held for 30 s through the SDK left the median dispatch latency equal to that of the enqueue.
+
+## Open
+
+On the idle machine, HTTP completed 24,000 of 25,000 offered tasks/s, but only 16,000 of 40,000. This was not profiled. One guess is the
+generator, whose workers queue their polls behind their completions on 256 connections each; another is the cost of 3,840 connections that
+each carry one call. Unary calls also need several seconds of load before the JIT has compiled them: the first 9 s at 10,000 tasks/s had
+a dispatch p99 of 1.4 s for gRPC and 1.9 s for HTTP, with a cold generator and no broker warm-up.

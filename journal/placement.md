@@ -48,5 +48,8 @@ dispatch latency of any task, and the highest p99 of any second, in ms. One run 
 | | Steps | 1,469, 1,030 | 484, 79 |
 | | Steps and a warm-up | 961, 722 | 121, 36 |
 
-Steps did little for a stop under `reference`, so the shards were not its cause. The broker's 2,000 workers were: all reconnected at
-once, and each owner searched its leases for them every 10 ms. A stopping broker now sends its streams away over up to 5 s.
+Steps did little for a stop under `reference`, so the shards were not its cause. The likely cause is the broker's 2,000 workers: all
+reconnected at once, and each owner searched its leases for them every 10 ms. A stopping broker now sends its streams away over up to 5 s.
+That was measured only on separate machines whose network was near its limit, where the slowest task of a stop still took 1.8 s.
+
+The gain of the transfers was not measured by itself. A scenario test shows six hot shards of one broker spreading evenly over three.

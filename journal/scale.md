@@ -13,7 +13,8 @@ addresses.
 
 Three machines each ran a replica and a broker, under the `chaos` workload at 3,000 tasks/s. Power was cut 20 times on all three at
 once and then 20 times on one, dropping unsynced writes. The result was no violation and no failed enqueue in 1,510,853 tasks, and equal
-checksums at the end. A repeat at 7809bd7 and 2,000 tasks/s, with 20 cuts on all machines and 3 on one, gave the same result.
+checksums at the end. A repeat at 7809bd7 and 2,000 tasks/s, with 20 cuts on all machines and 3 on one, gave the same result, and so
+did one at 9029997, after followers had begun to sync on their event loop.
 
 The same test fails with a build whose log and vote files are not synced. After one cut on all machines, each replica found its files
 suspect and waited for an intact peer, and no task completed again. So it shows that unsynced writes are really dropped. It does not
@@ -92,19 +93,61 @@ The scripts were rehearsed on 100 machines (460,533 tasks, no violation). In the
 machines had missing links for minutes, and membership sees only the path to the store, so that is the likely cause. The generator with a p99 of
 42 s was the one whose brokers were all in the zone that was cut off.
 
-## Open: collapse under overload
+## Collapse near the highest rate
 
 From 10,000 to 13,000 tasks/s per machine, several runs did not level off. Completions fell for about 6 s and then stayed near zero for
-up to 30 s, while most enqueues were still acknowledged. No guarantee was violated. All of these runs had the pacer.
+up to 30 s. It was not CPU, the disk or moving shards. The first suspect was the gateways' enqueue throttle, which did starve `reference` on
+three machines and has been [replaced](overload.md), but it did not explain acknowledged tasks that were not dispatched.
 
-- It was not CPU: the core threads were at about 50%, the tunnels at 60% and a sampled generator at 23%.
-- Mean disk latency was under 1.5 ms, shards did not move much, and there was no storm of resent commits.
-- The brokers refused millions of enqueues as `OVERLOADED`. The rule that starts that throttle has changed since.
+- A link carries about 120 MB/s, and a leader sends 2 kB per task, so one group saturated at 60,000 tasks/s. Its commit latency rose from 30
+  to 270 ms. CUBIC instead of BBR did not help (p99 149 against 115 ms on `peer`).
+- On 24 machines at 150,000 tasks/s, about an eighth of the tasks were still unfinished 19 s after the load had ended,
+  which points to one of the eight sets.
+- `RequestPipeline` explains that, by its code; the duplicates were not counted. An overdue request left the window, its retry repeated all unconfirmed commits of its shards, and the
+  backoff ended at 250 ms. Beyond that latency, each broker could send 16 MB/s of duplicates. Replies then took longer than the store
+  client's 3 s, so the median never learned of the slowdown. Leases in that set held the workers' credits, which stopped all dispatch.
 
-The throttle is the first suspect. At 7809bd7, `reference` on three machines started it while the JVMs were cold, and it never ended: 5 million
-refusals, and a p99 above 30 s before any fault. With `tryAcquire` always true, the same machines caught up within 22 s on two of three generators
-(p99 0.12 to 0.19 s), while the third still had a p99 of 6 s at 37 s. The throttle ends only when the lag is under 5 ms and nothing is refused, and its minimum of 128
-per link ignores the round trip.
+A pipeline now stops while two or more overdue requests with 256 kB are neither answered nor overtaken. In the seven later runs on 24 machines
+that fell behind, completions stayed at 79% or more of the offered rate. The new throttle arrived at the same time, so
+the two were not measured separately. Limiting the credits that one group's uncommitted leases may hold was not built.
 
-That does not explain acknowledged tasks that were not dispatched. The 6 s match the time in which one slow replica set or owner would absorb every credit of a pool. That is a guess. If it holds, the fix is to
-limit the share of a pool's credits that one store group's uncommitted leases may hold.
+One run reported violations for 90% of its tasks. Its script had erased and restarted the store while the late generators were creating
+their queues, so most queues did not exist. That follows from the logs' times; the generators were killed before they wrote the
+violations' types.
+
+## Pacing the event loops
+
+The flush delay above had gained nothing on 12 machines. On 24, every tunnel was at its limit with 22,000 to 36,000 packets/s each way.
+Pacing the core and gateway loops batches the store requests and the clients' frames too, and saves wake-ups.
+
+| 24 machines; p50 and p99 in ms | 150,000 tasks/s | 240,000 | 300,000 | Packets/s of a follower's machine |
+|---|---|---|---|---|
+| No pacing of the gateways | 95, 402 | 201,000/s completed | Not run | 13,000 to 28,000 |
+| The same with 3 groups per set | 92, 1,163 | 228,000/s completed | Not run | |
+| 3 ms | 55, 276 | 89, 867 | Not run | 10,000 to 12,000 |
+| 5 ms | Not run | 73, 237 (at 200,000) | 82, 260 | 12,000 to 14,000 |
+
+It became `--batch-millis`, off by default because a real network has no such packet limit. Two repeats at 300,000 tasks/s fell behind. The
+one that was sampled had six machines that lost 0.9 to 1.5 cores to other tenants, where five sampled machines of the good run lost at most 0.6; the
+build had also changed, so the cause is not isolated. The same noise affects every comparison in this table.
+
+## Subscriptions and notices
+
+A pool per queue cost queues times brokers, because every pool was subscribed at every owner. A pool of exact names now looks its queues
+up and subscribes at their owners, and a lease notice goes only to subscribers of its queue. The difficulty is a queue that is deleted and
+created again in other shards.
+
+| Option | Why, or why not |
+|---|---|
+| Frequent look-ups | 40,000 pools would load the catalog, and still wait for the next look-up. |
+| A deletion counter in the catalog | Each deletion would make every pool look its queues up. |
+| **The old owner reports the deletion, and the pool subscribes everywhere until its next look-up** | Chosen. A look-up about once a minute covers a lost report. |
+
+This was checked in the simulation only; the workloads subscribe by prefix.
+
+## Rolling restart with a warm-up
+
+With the [warm-up](warm-up.md), the plain restart of 400 had a p99 of 139 ms and a p99.9 of 457 ms, against 203 and 1,083 ms in the first
+table, and 75 and 112 ms without restarts. With 40 pauses it had 157 and 788 ms, which is no better than before. A broker's warm-up takes
+cores from the four others on its machine. In both runs, one generator had tasks that waited 5 to 8 s during the first 50 s of its load, while
+its enqueues were fast. The guess is a pool whose 100 slots barely exceed the needs of its hottest queue.

@@ -16,9 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHost the host under which others reach both ports; null for the hosts that the broker listens on
  * @param clientThreadCount the number of event loops for client connections
  * @param bufferBudgetBytes the limit on all incomplete input from clients, and separately on their unread output
- * @param batchInterval the time between iterations of a busy event loop. 5 ms halved the packets of 24 brokers and raised
- *     their throughput by half, but delays a task several times, so the default is zero. Set it when the network's
- *     packet rate is the limit. See journal/scale.md.
+ * @param batchInterval the time between iterations of a busy event loop. 5 ms halved the packets of 24 brokers, but it
+ *     delays a task several times, so the default is zero. Set it when the network's packet rate is the limit. See journal/scale.md.
  */
 public record BrokerConfig(
         String name,

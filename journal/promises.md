@@ -1,0 +1,119 @@
+# Promises, checked from outside
+
+**Model-checked:** a language model that wrote none of the product did this work. No person has reviewed it.
+
+## Problem
+
+The load generator, the history checker and the simulation share their authors' assumptions. The [first outside check](audit.md) used
+only HTTP, was never shown to be able to fail, and preceded the gateway threads, the record copies and the new admission control.
+
+## Method
+
+Python clients (HTTP/JSON, unary gRPC, a raw gRPC stream that resumes its session every few seconds, and the AWS SDK for SQS) and one
+program on the Java SDK logged every call with the machine's monotonic clock. A script then judged the logs. These programs use neither
+the product's checker nor its load generator, and are not in the repository. All interfaces shared five queues, three of them in one
+ordering group with 8 partitions. Workers abandoned, failed, blocked, released, extended and outlived their 2 s leases.
+
+The cluster had 3 brokers with 3 client threads each, 3% store timeouts, and 3 replicas or one PostgreSQL 15 server. The load was about
+600 tasks/s on a busy machine, so these runs say nothing about speed. The faults, in seeded order:
+
+- Kill one or two brokers, one or two replicas, or all nodes. Crash PostgreSQL. Pause a broker, each replica, or PostgreSQL.
+- Take the store down, and then kill or pause a broker that holds uncommitted state.
+- Empty a replica. Move a replica to a new node. Restart all nodes in turn.
+- Send 40,000 tasks at once, while two replicas are paused.
+
+| Promise | What the record must show |
+|---|---|
+| G1 | Every acknowledged task has one ID, arrives unchanged, is completed, and ends as `completed` in `GetTask` and in the queue's counts |
+| Task keys | A repeat returns the same ID or SQS message ID; another payload gets `TASK_KEY_CONFLICT`; `duplicate` is exact for enqueues and completions |
+| G2, the SDK's call order | Per key and across queues, IDs follow call order, and no task arrives before its predecessor's completion was sent |
+| Leases, delays, blocks | An attempt has one worker. No later attempt arrives within a lease, an extension, a pushed deadline or a retry delay, while the SDK's handler is not cancelled, or before a blocked task's repair. No task arrives within its delay. |
+| Atomic batches | The tasks of one key all succeed or all fail |
+| G3 | Watermarks never fall, pass no unfinished or later task, and meet at the highest ID |
+| G4 | Attempts increase; only the last one completes; superseded receipts and earlier owners' receipts are rejected; no current one is |
+| G5, overload | Errors are typed. A task that got `UNAVAILABLE` or `OVERLOADED` never appears. |
+| Polls and streams | A repeated `requestId`, on a new connection, returns its current leases and no others; pushes stay within credits and are not repeated |
+| Rolling restart | No enqueue gets an error, except connection errors at the broker that is down |
+| Store | The replicas' checksums agree, and no node exits by itself |
+| Upgrade | Every task's status and history, and every count, are equal before and after; old receipts can be exchanged |
+
+Other promises, and where they are checked:
+
+| Promise | Checked by |
+|---|---|
+| Bounded memory, threads, file descriptors and disk; network partitions; slow, full and old disks | The [soak test](../docs/testing.md#soak), with the product's checker |
+| Paths, errors and limits; cancellations, pauses and redrives; backup, restore and `store recover` | [audit.md](audit.md) and the tests; not repeated here |
+| Independence from clocks; retention and deduplication windows; queue deletion | The [simulation](simulation.md) |
+| Power loss; hundreds of brokers | [scale.md](scale.md) |
+| TLS, tokens, the TypeScript SDK, PostgreSQL failover | The tests and `chaos --postgres` |
+| Latency, throughput, backlogs, fairness under overload | The benchmarks in the manual |
+
+## Results
+
+| Build | Store | Tasks | Refused enqueues | Faults | Violations |
+|---|---|---|---|---|---|
+| 08cc01e | Built-in | 144,301 | 62 | 19 | 0 |
+| 08cc01e | PostgreSQL | 158,717 | 35,816 | 16 | 0 |
+| eaca4a3 | Built-in | 114,490 | 72,787 | 16 | 0 |
+| 635aa31 | Built-in | 108,049 | 69,493 | 16 | 0 |
+| b3824bc | Built-in | 83,715 | 37,608 | 12 | 0 |
+| b3824bc | PostgreSQL | 94,903 | 17,045 | 10 | 0 |
+
+**Upgrade.** Release 0.1.0 ran under this load and faults, and stopped with 13,370 unfinished tasks, 100 leases and 2 blocked keys among them. After
+a full stop, b3824bc showed no difference in 23,521 statuses. The old leases completed, and the backlog drained in order under further
+faults. The only violations were 2 first completions that 0.1.0 itself had answered with `duplicate: true`, a defect that the changelog
+lists as fixed. Two earlier upgrades also showed no difference.
+
+**Planted defect.** A scratch build answered enqueues before their commit. The first fault schedule did **not** expose it: 21,478 tasks
+passed, because no broker died while the store was down. With that fault added, the script reported 118 lost tasks, reused IDs and skipped
+watermarks. Every run in the table includes the added fault.
+
+**Faults in the scripts.** Three other reports were traced to the scripts:
+
+| Report | Cause | Correction |
+|---|---|---|
+| 6 tasks finished without a completion | The stream client exited with completions in flight and not yet logged | It waits for them; the run was repeated |
+| 1 concurrent lease | A rejected extension was counted as granted | Only granted and doubtful ones count; same record judged again |
+| 1 repeated SQS receive returned another message | The first message had been leased again, and SQS then makes a new receive | Allowed only if the first leases had expired; same record judged again |
+
+`chaos --seconds 480 --rate 5000 --seed 61` on 635aa31 **failed to drain** within 120 s, without a violation. The workload's 640 slots completed
+about 9,000 tasks/s without faults and far fewer with them, on a machine with a load average of 80; 184,949 tasks were left and still
+falling. It was not repeated. `chaos --seed 62` at the default rate passed on b3824bc.
+
+## Review of the changes since 0.1.0
+
+No way to lose, duplicate or reorder a task was found.
+
+| Change | Question | Answer |
+|---|---|---|
+| Gateway threads | Is a gateway entered from another thread, or from within itself? | No. Write and close callbacks are deferred. A scratch build that logged either case logged none. |
+| Clock per event | Can a lease end early? | No. The clock is read after the event's input has arrived, and a pushed deadline derives from the same reading. |
+| Call IDs | Can two calls both be told that they created a task? | Only if their 32-bit IDs collide and the second is in doubt. |
+| Record copies | Can a stale copy revive a task or repeat an attempt? | No. A changed row stays in memory until its commit, a page load records concurrent changes, and restore and recovery delete the copies. |
+| Admission control | Can it report "not applied" for an applied enqueue? | No. It refuses before the shard sees the request, and a call in doubt turns a refusal into `OUTCOME_UNKNOWN`. |
+| Placement, learned replica addresses, election timeout | Does safety depend on them? | No. Leases and quorums do not read them. |
+| Raft queues on the event loop | Can the library wait for its log queue while it holds the lock that the loop needs? | No. Its four waits release the lock first, and votes run on workers. |
+
+A gRPC client that cancels a unary call makes Armeria log a warning with a stack trace, at most once in 10 s. That is not fixed.
+
+## Changed tests
+
+| Test | Change | As strict as before? |
+|---|---|---|
+| `GrpcApiTest`, `BackupTest`, `NodeSettingsTest`, `FailingTasksTest`; the simulation's `ConsistentRows`, `DurableEnqueue` and attempt identity | More assertions | Stricter |
+| `ConnectionTest`, `PlacementTest`, `InitializationTest`, `MembershipServiceTest`, `BrokerLifecycleTest`, `SingleBroker` | New signatures or wire version | Yes |
+| `GroupStateMachineTest` | The listener that it checked was removed | Yes |
+| `StoreNodeTest` | Adds replicas without restarting the old ones | Yes |
+| The simulation's options, workload and `Scenario` | Gateway threads, load-based placement, batches, deduplication; each seed is a different run | Yes |
+| `CommittedState` | Accepts an ID that two redrives in one commit passed through, and deduplication rows that expire | Yes, for what it ran before |
+| `FencedAttempts` | A cancellation with `allowLeased` may end a lease | Yes: only for the task keys of such requests |
+| `HandlerMonitor` | Ignores overlaps with a cancelled task | Slightly weaker: also after a cancellation without `allowLeased`. `FencedAttempts` still checks that lease's end. |
+| `OverloadTest`, `EnqueueThrottleTest` | A flood of 5,000 instead of 1,000; the tests of the removed throttle are gone | Replaced. `AdmissionControlTest` checks pauses, stalls and floods for the new design. |
+| `RecoveryTest` | A lost disk returns by a move instead of a copy, since a copy now needs `store recover` | Narrower. `recoversFromACurrentCopyOfALostDiskWithoutLoss` was added for the copy. |
+
+## The soak's workload
+
+`reference` was tried first, with 600 workers. Its generator and the fault proxies took almost 5 cores, and other work filled the machine.
+The cluster caught up at only about 40,000 tasks/s, and after two minutes of faults some tasks waited for 75 s. Two starts were ended within
+three minutes for that reason, without a violation. `soak.json` has the same rate on 12 queues, without handler time, so the soak
+does not show what 40,000 queues or 6,000 connections might leak.

@@ -82,6 +82,7 @@ final class SettlementCheck {
         connection.setReadTimeout(TIMEOUT_MILLIS);
         boolean isOk = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
         try (InputStream body = isOk ? connection.getInputStream() : connection.getErrorStream()) {
+            if (body == null) throw new IOException("HTTP status " + connection.getResponseCode() + " without a body");
             JsonNode document = JSON.readTree(body);
             if (!isOk) throw new IOException(document.path("detail").asText());
             return document;

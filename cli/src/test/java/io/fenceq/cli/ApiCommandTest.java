@@ -46,8 +46,10 @@ class ApiCommandTest {
         }
         Outcome status;
         do {
-            status = runCommand("cluster status");
-        } while (status.exitStatus() != 0 || !status.output().contains("broker-1"));
+            // A starting broker is listed before it is assigned a shard.
+            status = runCommand("cluster status --json");
+        } while (status.exitStatus() != 0
+                || JSON.readTree(status.output()).findValues("ownedShardCount").size() < BROKERS.size());
     }
 
     @AfterAll

@@ -93,3 +93,8 @@ A second language model, which had written none of the code either, made these c
 About 60% of the time is the `cli` module, whose tests start real clusters. On 2 cores, six nodes take 15.0 s to start, and 9.5 s with a class
 data sharing archive, which takes about 25 s to create. The archive cannot hold classes from directories, so nodes list their jars first.
 Sharing clusters between those tests was rejected, because most of them kill nodes or need empty stores.
+
+With all three changes, and the tests that were added meanwhile, the build took 16:56 on one machine, and was unfinished after 18 minutes on
+another. **The goal of 15 minutes is missed.** Those runs also exposed two start-up races that 20 cores had hidden: `cluster up` failed on a
+broker's error status without a body, and a test read the shard count of a broker that had no shard yet. Both are fixed; only the second fix was
+rerun on 2 cores, and the first has no test.

@@ -57,3 +57,19 @@ trip. These attempts on that loop (10.6 µs for both roles, at the 2nd percentil
 | Reading the clocks once per event | 10.3 | Yes: it also makes time behave as in the simulation |
 
 A large gain would need rows and peer frames without protobuf objects, which means hand-written codecs for about ten messages.
+
+## Other runs with gateway threads
+
+These precede the admission control at the owner and the [shorter commit path](commit-path.md). One run each, on the idle VM.
+
+| Load | Result |
+|---|---|
+| `reference` on JDK 17 | p50 3.6, p99 8.5, p99.9 14.2 ms |
+| `reference` with 3% store timeouts, about 150 per second | p50 3.3, p99 7.9 ms |
+| `peer`, 12 partitions per queue | 115,000/s with a p99 of 75 ms; offered 135,000/s, it completed 99,000/s |
+| One hot key | 616 tasks/s at 600 offered, p99 4.5 ms |
+| One partition | 45,000/s with a p99 of 9.4 ms and the core thread 88% busy; it fell behind at 60,000/s. A later run on a contended host did not carry 25,000/s. |
+| `bin/failover-benchmark` | Longest waits: leader killed 0.24 s, paused 1.3 s; broker killed 0.50 s, paused 3.0 s |
+
+Hand-outs and forwarded requests now leave a gateway before its other frames, heartbeats are spread over their interval, and the SDKs
+leave a silent broker after 1.25 s instead of 1.5 s. These were not measured alone, and the wait after a broker's pause did not improve.

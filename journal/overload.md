@@ -119,3 +119,8 @@ refused nothing at half load.
 - A probe's base includes the queueing that other owners and the light queues cause, so it is often too high.
 - A saturated gateway thread is not measured. It only reads less from each connection.
 - The TypeScript SDK has no throttle of its own.
+
+## Before the limit followed completions
+
+One run each on an idle VM. With the servers on 12 cores, the capacity was 158,000 tasks/s; of 437,000 offered, 167,000 were accepted and 55% of
+the capacity was delivered. On 6 cores these were 100,000, 230,000, 75,000 and 56%. With the rule, one run on 12 cores delivered 71%.

@@ -24,6 +24,7 @@ record GroupContext(
         EventLoop eventLoop,
         ExecutorService workers,
         Consumer<Throwable> onFatalError) {
+
     Path getDirectory() {
         return options.directory().resolve("group-" + group);
     }
@@ -67,8 +68,7 @@ record GroupContext(
         }
     }
 
-    /** Returns false if {@code executor} rejects the task. */
-    static boolean tryExecute(Executor executor, Runnable task) {
+    private static boolean tryExecute(Executor executor, Runnable task) {
         try {
             executor.execute(task);
             return true;

@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.google.protobuf.Message;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Raft library's settings for one group, with fenceq's storage, transport and election timeout plugged in. */
@@ -28,14 +27,14 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
     private static final int QUEUE_CAPACITY = 4_096;
 
     private final GroupStorage storage;
-    private final Supplier<SnapshotStorage> snapshotStorage;
+    private final SnapshotStorage snapshotStorage;
     private final RaftRpcAdapter.RequestSender sender;
     private volatile @Nullable ElectionPolicy electionPolicy;
 
     RaftNodeOptions(
             GroupContext context,
             GroupStorage storage,
-            Supplier<SnapshotStorage> snapshotStorage,
+            SnapshotStorage snapshotStorage,
             RaftRpcAdapter.RequestSender sender) {
         this.storage = storage;
         this.snapshotStorage = snapshotStorage;
@@ -105,7 +104,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
 
     @Override
     public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-        return snapshotStorage.get();
+        return snapshotStorage;
     }
 
     @Override

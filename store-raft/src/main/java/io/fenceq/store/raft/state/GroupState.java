@@ -112,10 +112,6 @@ final class GroupState implements AutoCloseable {
         return Math.max(appliedIndex, consistentIndex);
     }
 
-    boolean canApplyWithoutWaiting() {
-        return queue.hasSpareBuffer();
-    }
-
     WriteResult applyOperation(WriteOperation operation) {
         int shard = operation.shard();
         LeaseRecord lease = leases[shard];

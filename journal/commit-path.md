@@ -48,7 +48,20 @@ the three stores, without RocksDB, its writer and the JIT compiler. The baseline
 | A, B, C | 400 µs | 1.92 / 5.75 | 1.82 |
 | A, B, C | 700 µs | 1.79 / 4.65 | 1.66 |
 
-## Choice
+## Outcome: withdrawn
+
+A and B were chosen on `peer`, and removed after `reference` had run on them. Commit 26905b0 has them. On an idle VM, 25 s + 20 s:
+
+| `reference` | p50 (ms) | p99 (ms) | p99.9 (ms) |
+|---|---|---|---|
+| A and B with 200 µs | 2.6, 2.5, 2.5 | 18.7, 21.7, 9.4 | 34.4, 43.7, 15.0 |
+| The library's threads with 700 µs, on another VM | 3.5, 3.3, 3.2 | 9.2, 8.6, 8.3 | 14.9, 14.6, 13.9 |
+
+One pair of runs on a third machine gave a p99 of 25.9 against 12.8 ms. Single seconds had a p99 of 20 to 50 ms. The cause was not found, and
+the interval was not separated from A and B. **Wrong guess:** that a gain on `peer`, which has no store timeouts and few shards, would carry over.
+With A and B, 5 brokers on 12 cores ran `peer` at 120,000 tasks/s with a p99 of 132 ms.
+
+## The first choice
 
 A and B with 200 µs, because latency ranks above CPU. That reaches the floor above, for 0.16 cores more than before. The CPU goal is missed:
 the cheapest variant still takes 40 µs per task before RocksDB.
@@ -71,6 +84,6 @@ for half of another round trip, and a group could commit only 1 MiB per round tr
 
 - **MicroRaft.** After A and B, SOFAJRaft's own code had 7% of the CPU samples on both the leader and a follower (15,000 tasks/s, busy machine).
   The kernel had about a third, and fenceq, Netty and RocksDB half. What MicroRaft gained in [raft-library.md](raft-library.md) came from its
-  single thread, which the path now has. It would still need streamed snapshots.
+  single thread, which A and B gave the path. It would still need streamed snapshots.
 - **Another collector.** A store paused for up to 4 to 7 ms about every 3 s, which is under 0.2% of the time and cannot explain p99.
 - **Fewer reads.** They are 60% of the leader's requests, and only the brokers can avoid them.

@@ -60,7 +60,7 @@ A large gain would need rows and peer frames without protobuf objects, which mea
 
 ## Other runs with gateway threads
 
-These precede the admission control at the owner and the [shorter commit path](commit-path.md). One run each, on the idle VM.
+These precede the admission control at the owner and the withdrawn [commit path](commit-path.md). One run each, on the idle VM.
 
 | Load | Result |
 |---|---|

@@ -65,6 +65,8 @@ final class EventLoopEnvironment implements ClientEnvironment {
                 .offloadExecutor(resolverExecutor)
                 .disableServiceConfigLookUp()
                 .disableRetry()
+                // By default gRPC follows https.proxyHost, which would show tasks and tokens to that proxy.
+                .proxyDetector(target -> null)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_INBOUND_FRAME_BYTES)
                 .build();

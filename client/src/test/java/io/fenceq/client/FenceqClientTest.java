@@ -1,12 +1,17 @@
 package io.fenceq.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.net.HostAndPort;
 import io.fenceq.protocol.v1.LeasedTask;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ProxySelector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +88,19 @@ class FenceqClientTest {
                 FenceqClient.connect(ClientOptions.of(List.of(address)).withCallTimeout(Duration.ofMillis(100)))) {
             var failure = assertThrows(FenceqException.class, () -> client.getQueue("q"));
             assertEquals("UNAVAILABLE: no broker was reachable at " + address, failure.getMessage());
+        }
+    }
+
+    @Test
+    void connectsDirectlyDespiteTheProxyOfTheJvm() throws Exception {
+        ProxySelector original = ProxySelector.getDefault();
+        int proxyPort = HostAndPort.fromString(createStoppedAddress()).getPort();
+        ProxySelector.setDefault(ProxySelector.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), proxyPort)));
+        try (var broker = new LoopbackBroker();
+                var client = FenceqClient.connect(broker.getAddress())) {
+            assertFalse(client.enqueueTask("q", TaskRequest.of("task", "")).getDuplicate());
+        } finally {
+            ProxySelector.setDefault(original);
         }
     }
 

@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** A store node's exclusive use of its directory. */
 final class DataDirectory implements AutoCloseable {
@@ -23,6 +25,10 @@ final class DataDirectory implements AutoCloseable {
 
     /** A drain writes new versions and tombstones, which take this fraction of the rows until they are compacted. */
     private static final double DRAIN_RESERVE_FRACTION = 0.1;
+
+    /** The files hold payloads, and get the process's default permissions. */
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private final File directory;
     private final long quotaBytes;
@@ -42,7 +48,8 @@ final class DataDirectory implements AutoCloseable {
     static DataDirectory lock(Path path, long quotaBytes) throws IOException {
         FileChannel lockFile;
         try {
-            lockFile = FileChannel.open(Files.createDirectories(path).resolve("lock"), CREATE, WRITE);
+            lockFile =
+                    FileChannel.open(Files.createDirectories(path, OWNER_ONLY).resolve("lock"), CREATE, WRITE);
         } catch (IOException e) {
             throw new IOException("cannot write to the data directory " + path + ": " + e, e);
         }

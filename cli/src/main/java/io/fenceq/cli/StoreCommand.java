@@ -109,15 +109,16 @@ final class StoreCommand implements Callable<Integer> {
         checkArgument(
                 name != null && dataDirectory != null && addressByNodeName != null,
                 "store requires --name, --data-dir and --nodes");
-        StoreNodeOptions options = StoreNodeOptions.of(dataDirectory, name, addressByNodeName)
-                .withZone(Strings.nullToEmpty(zone))
-                .withShardCount(shardCount)
-                .withGroupCount(groupCount)
-                .withReplicaSet(ReplicaSet.parseText(replicaSet))
-                .withMemoryBudgetBytes((long) memoryMebibytes << 20)
-                .withDiskQuotaBytes((long) diskMebibytes << 20)
-                .withWriteTimeouts(node.timeouts.rate, node.timeouts.timeoutMillis);
-        return listenAddress == null ? options : options.withListenAddress(listenAddress);
+        StoreNodeOptions.Builder options = StoreNodeOptions.newBuilder(dataDirectory, name, addressByNodeName)
+                .setZone(Strings.nullToEmpty(zone))
+                .setShardCount(shardCount)
+                .setGroupCount(groupCount)
+                .setReplicaSet(ReplicaSet.parseText(replicaSet))
+                .setMemoryBudgetBytes((long) memoryMebibytes << 20)
+                .setDiskQuotaBytes((long) diskMebibytes << 20)
+                .setWriteTimeouts(node.timeouts.rate, node.timeouts.timeoutMillis);
+        if (listenAddress != null) options.setListenAddress(listenAddress);
+        return options.build();
     }
 
     @Command(

@@ -102,11 +102,12 @@ class ReplicaSetsBackupTest {
         List<String> addresses = new ArrayList<>();
         for (int index = 0; index < setCount; index++) {
             String address = LoopbackPorts.reserveAddress();
-            StoreNodeOptions options = StoreNodeOptions.of(
+            StoreNodeOptions options = StoreNodeOptions.newBuilder(
                             directory.resolve(storeName + index), "node", Map.of("node", address))
-                    .withShardCount(SHARD_COUNT)
-                    .withReplicaSet(new ReplicaSet(index, setCount))
-                    .withMemoryBudgetBytes(64 << 20);
+                    .setShardCount(SHARD_COUNT)
+                    .setReplicaSet(new ReplicaSet(index, setCount))
+                    .setMemoryBudgetBytes(64 << 20)
+                    .build();
             nodes.add(StoreNode.start(options, security, fatalErrors::add));
             new StoreAdmin(security).initializeCluster(address, Duration.ofMinutes(1));
             addresses.add(address);

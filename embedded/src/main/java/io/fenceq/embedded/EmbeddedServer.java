@@ -95,9 +95,10 @@ public final class EmbeddedServer implements AutoCloseable {
 
     private static StoreNode startStore(Path dataDirectory, String address, Consumer<Throwable> onFatalError)
             throws IOException, InterruptedException {
-        StoreNodeOptions options = StoreNodeOptions.of(dataDirectory, NODE_NAME, Map.of(NODE_NAME, address))
-                .withShardCount(SHARD_COUNT)
-                .withMemoryBudgetBytes(STORE_MEMORY_BYTES);
+        StoreNodeOptions options = StoreNodeOptions.newBuilder(dataDirectory, NODE_NAME, Map.of(NODE_NAME, address))
+                .setShardCount(SHARD_COUNT)
+                .setMemoryBudgetBytes(STORE_MEMORY_BYTES)
+                .build();
         StoreNode store = StoreNode.start(options, TransportSecurity.PLAINTEXT, onFatalError);
         try {
             new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, START_TIMEOUT);

@@ -3,6 +3,7 @@ package io.fenceq.cli.backup;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
@@ -49,6 +50,19 @@ final class BlockingWriter implements AutoCloseable {
     public void close() {
         eventLoop.submit(store::close).awaitUninterruptibly();
         EventLoops.stopEventLoop(eventLoop);
+    }
+
+    LeaseRecord readLease(int shard) throws IOException, InterruptedException {
+        return writeOperation(createLeaseProbe(shard), WriteResult.Fenced.class).lease();
+    }
+
+    /** Throws {@link IOException} unless the result is of {@code expectedClass}. */
+    <T extends WriteResult> T writeOperation(WriteOperation operation, Class<T> expectedClass)
+            throws IOException, InterruptedException {
+        WriteResult result = writeOperations(List.of(operation)).get(0);
+        if (!expectedClass.isInstance(result))
+            throw new IOException("another process has written to shard " + operation.shard() + ": " + result);
+        return expectedClass.cast(result);
     }
 
     /** Returns definite results, in no particular order. Repeating an operation is safe. */

@@ -14,7 +14,6 @@ import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Raises the epochs, attempts and last queue ID of a replica set above those of any write that it has lost, as a restore
@@ -52,11 +51,10 @@ public final class CounterRaiser implements BackupReader.Visitor {
     }
 
     private void raiseShardCounters(StoreExporter exporter) throws IOException, InterruptedException {
-        LeaseRecord lease = writeOperation(BlockingWriter.createLeaseProbe(shard), WriteResult.Fenced.class)
-                .lease();
+        LeaseRecord lease = writer.readLease(shard);
         epoch = restoredRows.raiseEpoch(lease.epoch() + 1);
         lastSequence = lease.lastSequence();
-        writeOperation(
+        writer.writeOperation(
                 new WriteOperation.AcquireLease(shard, owner, lease.epoch(), OWNER_NAME, 0),
                 WriteResult.Acquired.class);
         exporter.exportShard(shard, chunk -> BackupReader.readRows(shard, chunk, this));
@@ -75,16 +73,8 @@ public final class CounterRaiser implements BackupReader.Visitor {
     }
 
     private void commitRows(Mutations mutations) throws IOException, InterruptedException {
-        writeOperation(
+        writer.writeOperation(
                 new WriteOperation.Commit(shard, owner, epoch, ++lastSequence, 0, mutations),
                 WriteResult.Committed.class);
-    }
-
-    private <T extends WriteResult> T writeOperation(WriteOperation operation, Class<T> expectedClass)
-            throws IOException, InterruptedException {
-        WriteResult result = writer.writeOperations(List.of(operation)).get(0);
-        if (!expectedClass.isInstance(result))
-            throw new IOException("another recovery has written to shard " + shard + ": " + result);
-        return expectedClass.cast(result);
     }
 }

@@ -50,12 +50,10 @@ public final class TaskKeyLoader {
     private TaskKeyLoader(BlockingWriter writer, int shard) throws IOException, InterruptedException {
         this.writer = writer;
         this.shard = shard;
-        long epoch = writeOperation(BlockingWriter.createLeaseProbe(shard), WriteResult.Fenced.class)
-                .lease()
-                .epoch();
+        long epoch = writer.readLease(shard).epoch();
         var acquisition =
                 new WriteOperation.AcquireLease(shard, random.nextLong(1, Long.MAX_VALUE), epoch, OWNER_NAME, 0);
-        lease = writeOperation(acquisition, WriteResult.Acquired.class).lease();
+        lease = writer.writeOperation(acquisition, WriteResult.Acquired.class).lease();
         lastSequence = lease.lastSequence();
         // A broker stores the format version only with a shard's first commit.
         if (lastSequence == 0) commitRows(RestoredRows.createEndMarker());
@@ -121,16 +119,8 @@ public final class TaskKeyLoader {
     }
 
     private void commitRows(Mutations mutations) throws IOException, InterruptedException {
-        writeOperation(
+        writer.writeOperation(
                 new WriteOperation.Commit(shard, lease.owner(), lease.epoch(), ++lastSequence, 0, mutations),
                 WriteResult.Committed.class);
-    }
-
-    private <T extends WriteResult> T writeOperation(WriteOperation operation, Class<T> expectedClass)
-            throws IOException, InterruptedException {
-        WriteResult result = writer.writeOperations(List.of(operation)).get(0);
-        if (!expectedClass.isInstance(result))
-            throw new IOException("another owner has written to shard " + shard + ": " + result);
-        return expectedClass.cast(result);
     }
 }

@@ -57,140 +57,86 @@ public record StoreNodeOptions(
             throw new IllegalArgumentException("diskQuotaBytes must not be negative: " + diskQuotaBytes);
     }
 
-    public static StoreNodeOptions of(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                "",
-                addressByNodeName,
-                getOwnAddress(nodeName, addressByNodeName),
-                DEFAULT_SHARD_COUNT,
-                DEFAULT_GROUP_COUNT,
-                ReplicaSet.SINGLE,
-                StorageResources.DEFAULT_MEMORY_BUDGET_BYTES,
-                NO_DISK_QUOTA,
-                WriteTimeouts.NONE);
+    public static Builder newBuilder(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
+        return new Builder(dataDirectory, nodeName, addressByNodeName);
     }
 
-    public StoreNodeOptions withZone(String zoneName) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zoneName,
-                addressByNodeName,
-                listenAddress,
-                shardCount,
-                groupCount,
-                replicaSet,
-                memoryBudgetBytes,
-                diskQuotaBytes,
-                writeTimeouts);
-    }
+    /** Starts with the defaults. */
+    public static final class Builder {
+        private final Path dataDirectory;
+        private final String nodeName;
+        private final Map<String, String> addressByNodeName;
+        private String zone = "";
+        private String listenAddress;
+        private int shardCount = DEFAULT_SHARD_COUNT;
+        private int groupCount = DEFAULT_GROUP_COUNT;
+        private ReplicaSet replicaSet = ReplicaSet.SINGLE;
+        private long memoryBudgetBytes = StorageResources.DEFAULT_MEMORY_BUDGET_BYTES;
+        private long diskQuotaBytes = NO_DISK_QUOTA;
+        private WriteTimeouts writeTimeouts = WriteTimeouts.NONE;
 
-    public StoreNodeOptions withListenAddress(String address) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                address,
-                shardCount,
-                groupCount,
-                replicaSet,
-                memoryBudgetBytes,
-                diskQuotaBytes,
-                writeTimeouts);
-    }
+        private Builder(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
+            this.dataDirectory = dataDirectory;
+            this.nodeName = nodeName;
+            this.addressByNodeName = addressByNodeName;
+            listenAddress = getOwnAddress(nodeName, addressByNodeName);
+        }
 
-    public StoreNodeOptions withShardCount(int count) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                listenAddress,
-                count,
-                groupCount,
-                replicaSet,
-                memoryBudgetBytes,
-                diskQuotaBytes,
-                writeTimeouts);
-    }
+        public Builder setZone(String zone) {
+            this.zone = zone;
+            return this;
+        }
 
-    public StoreNodeOptions withGroupCount(int count) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                listenAddress,
-                shardCount,
-                count,
-                replicaSet,
-                memoryBudgetBytes,
-                diskQuotaBytes,
-                writeTimeouts);
-    }
+        public Builder setListenAddress(String listenAddress) {
+            this.listenAddress = listenAddress;
+            return this;
+        }
 
-    public StoreNodeOptions withReplicaSet(ReplicaSet set) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                listenAddress,
-                shardCount,
-                groupCount,
-                set,
-                memoryBudgetBytes,
-                diskQuotaBytes,
-                writeTimeouts);
-    }
+        public Builder setShardCount(int shardCount) {
+            this.shardCount = shardCount;
+            return this;
+        }
 
-    public StoreNodeOptions withMemoryBudgetBytes(long bytes) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                listenAddress,
-                shardCount,
-                groupCount,
-                replicaSet,
-                bytes,
-                diskQuotaBytes,
-                writeTimeouts);
-    }
+        public Builder setGroupCount(int groupCount) {
+            this.groupCount = groupCount;
+            return this;
+        }
 
-    public StoreNodeOptions withDiskQuotaBytes(long bytes) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                listenAddress,
-                shardCount,
-                groupCount,
-                replicaSet,
-                memoryBudgetBytes,
-                bytes,
-                writeTimeouts);
-    }
+        public Builder setReplicaSet(ReplicaSet replicaSet) {
+            this.replicaSet = replicaSet;
+            return this;
+        }
 
-    /** Turns on fault injection; see {@link WriteTimeouts}. */
-    public StoreNodeOptions withWriteTimeouts(double rate, long timeoutMillis) {
-        return new StoreNodeOptions(
-                dataDirectory,
-                nodeName,
-                zone,
-                addressByNodeName,
-                listenAddress,
-                shardCount,
-                groupCount,
-                replicaSet,
-                memoryBudgetBytes,
-                diskQuotaBytes,
-                new WriteTimeouts(rate, timeoutMillis));
+        public Builder setMemoryBudgetBytes(long memoryBudgetBytes) {
+            this.memoryBudgetBytes = memoryBudgetBytes;
+            return this;
+        }
+
+        public Builder setDiskQuotaBytes(long diskQuotaBytes) {
+            this.diskQuotaBytes = diskQuotaBytes;
+            return this;
+        }
+
+        /** Turns on fault injection; see {@link WriteTimeouts}. */
+        public Builder setWriteTimeouts(double rate, long timeoutMillis) {
+            writeTimeouts = new WriteTimeouts(rate, timeoutMillis);
+            return this;
+        }
+
+        public StoreNodeOptions build() {
+            return new StoreNodeOptions(
+                    dataDirectory,
+                    nodeName,
+                    zone,
+                    addressByNodeName,
+                    listenAddress,
+                    shardCount,
+                    groupCount,
+                    replicaSet,
+                    memoryBudgetBytes,
+                    diskQuotaBytes,
+                    writeTimeouts);
+        }
     }
 
     private static String getOwnAddress(String nodeName, Map<String, String> addressByNodeName) {

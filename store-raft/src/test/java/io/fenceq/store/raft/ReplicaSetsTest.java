@@ -89,12 +89,13 @@ class ReplicaSetsTest {
     }
 
     private void startNode(String address, ReplicaSet set) throws IOException {
-        StoreNodeOptions options = StoreNodeOptions.of(
+        StoreNodeOptions options = StoreNodeOptions.newBuilder(
                         directory.resolve("node-" + nodes.size()), "store", Map.of("store", address))
-                .withShardCount(SHARD_COUNT)
-                .withGroupCount(2)
-                .withReplicaSet(set)
-                .withMemoryBudgetBytes(64 << 20);
+                .setShardCount(SHARD_COUNT)
+                .setGroupCount(2)
+                .setReplicaSet(set)
+                .setMemoryBudgetBytes(64 << 20)
+                .build();
         nodes.add(StoreNode.start(options, TransportSecurity.PLAINTEXT, error -> {}));
     }
 

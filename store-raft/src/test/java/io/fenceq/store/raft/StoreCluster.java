@@ -32,10 +32,10 @@ final class StoreCluster implements AutoCloseable {
     private final Map<String, Process> processes = new HashMap<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final Path directory;
-    private final UnaryOperator<StoreNodeOptions> customizer;
+    private final UnaryOperator<StoreNodeOptions.Builder> customizer;
 
     /** Starts no node. */
-    StoreCluster(Path directory, UnaryOperator<StoreNodeOptions> customizer) throws IOException {
+    StoreCluster(Path directory, UnaryOperator<StoreNodeOptions.Builder> customizer) throws IOException {
         this.directory = directory;
         this.customizer = customizer;
         for (String name : NODE_NAMES) assignAddress(name);
@@ -52,14 +52,15 @@ final class StoreCluster implements AutoCloseable {
                 .initializeCluster(getAddresses().get(0), TIMEOUT);
     }
 
-    StoreNodeOptions getOptions(String name) {
+    StoreNodeOptions.Builder getOptions(String name) {
         return customizer.apply(createOptions(directory, name, addressByName));
     }
 
-    private static StoreNodeOptions createOptions(Path directory, String name, Map<String, String> addressByName) {
-        return StoreNodeOptions.of(directory.resolve(name), name, addressByName)
-                .withGroupCount(2)
-                .withMemoryBudgetBytes(64 << 20);
+    private static StoreNodeOptions.Builder createOptions(
+            Path directory, String name, Map<String, String> addressByName) {
+        return StoreNodeOptions.newBuilder(directory.resolve(name), name, addressByName)
+                .setGroupCount(2)
+                .setMemoryBudgetBytes(64 << 20);
     }
 
     /** Starts a node that can be killed, without the customizer's options. */
@@ -89,7 +90,8 @@ final class StoreCluster implements AutoCloseable {
     }
 
     void startNode(String name) throws IOException {
-        runningNodes.put(name, StoreNode.start(getOptions(name), TransportSecurity.PLAINTEXT, fatalErrors::add));
+        runningNodes.put(
+                name, StoreNode.start(getOptions(name).build(), TransportSecurity.PLAINTEXT, fatalErrors::add));
     }
 
     void stopNode(String name) {
@@ -119,7 +121,8 @@ final class StoreCluster implements AutoCloseable {
                 addressByName.put(NODE_NAMES.get(index), arguments[2 + index]);
             }
             StoreNode.start(
-                    createOptions(Path.of(arguments[0]), arguments[1], addressByName),
+                    createOptions(Path.of(arguments[0]), arguments[1], addressByName)
+                            .build(),
                     TransportSecurity.PLAINTEXT,
                     error -> Runtime.getRuntime().halt(1));
             System.in.transferTo(OutputStream.nullOutputStream());

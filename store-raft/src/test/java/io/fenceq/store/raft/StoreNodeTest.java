@@ -25,8 +25,10 @@ import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -75,7 +77,7 @@ class StoreNodeTest {
 
     @Test
     void appliesEachCommitOnceUnderInjectedTimeoutsAndARollingRestart() throws Exception {
-        try (StoreCluster cluster = new StoreCluster(directory, options -> options.withWriteTimeouts(0.3, 10))) {
+        try (StoreCluster cluster = new StoreCluster(directory, options -> options.setWriteTimeouts(0.3, 10))) {
             cluster.startAndInitialize();
             BlockingStore store = connectAndAcquire(cluster);
             for (String name : NODE_NAMES) {
@@ -176,25 +178,34 @@ class StoreNodeTest {
     void explainsEachStartFailureInOneLine() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             cluster.startAndInitialize();
-            StoreNodeOptions running = cluster.getOptions("store-0");
-            assertStartFails(running, "another store node is using the data directory");
+            Map<String, String> addressByName =
+                    cluster.getOptions("store-0").build().addressByNodeName();
+            assertStartFails(cluster.getOptions("store-0"), "another store node is using the data directory");
             assertStartFails(
-                    StoreNodeOptions.of(directory.resolve("other"), "store-0", running.addressByNodeName()),
+                    StoreNodeOptions.newBuilder(directory.resolve("other"), "store-0", addressByName),
                     "cannot listen on");
             Path belowFile = Files.createFile(directory.resolve("file")).resolve("data");
             assertStartFails(
-                    StoreNodeOptions.of(belowFile, "store-0", running.addressByNodeName()),
+                    StoreNodeOptions.newBuilder(belowFile, "store-0", addressByName),
                     "cannot write to the data directory");
             cluster.stopNode("store-0");
-            assertStartFails(running.withShardCount(8), "shardCount");
-            assertStartFails(running.withGroupCount(3), "groupCount");
+            assertStartFails(cluster.getOptions("store-0").setShardCount(8), "shardCount");
+            assertStartFails(cluster.getOptions("store-0").setGroupCount(3), "groupCount");
             cluster.startNode("store-0");
         }
     }
 
-    private static void assertStartFails(StoreNodeOptions options, String expectedText) {
+    @Test
+    void createsDataDirectoryThatOtherUsersCannotRead() throws Exception {
+        Path path = directory.resolve("data");
+        DataDirectory.lock(path, StoreNodeOptions.NO_DISK_QUOTA).close();
+        assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
+    }
+
+    private static void assertStartFails(StoreNodeOptions.Builder options, String expectedText) {
         String message = assertThrows(
-                        IOException.class, () -> StoreNode.start(options, TransportSecurity.PLAINTEXT, error -> {}))
+                        IOException.class,
+                        () -> StoreNode.start(options.build(), TransportSecurity.PLAINTEXT, error -> {}))
                 .getMessage();
         assertTrue(message.contains(expectedText) && !message.contains("\n"), message);
     }

@@ -203,14 +203,7 @@ final class RecoveryTest {
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
             assertNever("a replica leads", () -> cluster.findLeader().isPresent());
-            for (String name : isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames) {
-                waitUntil(
-                        name + " reports the loss",
-                        () -> !cluster.getReplica(name)
-                                .host
-                                .recoverMajority(false)
-                                .isEmpty());
-            }
+            waitUntilLossIsReported(cluster, isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames);
             for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
             cluster.waitForLeader();
         }
@@ -228,14 +221,7 @@ final class RecoveryTest {
                 Disk.deleteDirectory(cluster.getDataDirectory("c"));
                 for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
-                for (String name : List.of("b", "c")) {
-                    TestCluster.waitUntil(
-                            name + " reports the loss",
-                            () -> !cluster.getReplica(name)
-                                    .host
-                                    .recoverMajority(false)
-                                    .isEmpty());
-                }
+                waitUntilLossIsReported(cluster, List.of("b", "c"));
                 assertNever("a replica leads", () -> cluster.findLeader().isPresent());
                 for (String name : TestCluster.NAMES)
                     cluster.getReplica(name).host.recoverMajority(true);
@@ -278,14 +264,7 @@ final class RecoveryTest {
             Disk.deleteDirectory(cluster.getDataDirectory("c"));
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
-            for (String name : List.of("b", "c")) {
-                waitUntil(
-                        name + " reports the loss",
-                        () -> !cluster.getReplica(name)
-                                .host
-                                .recoverMajority(false)
-                                .isEmpty());
-            }
+            waitUntilLossIsReported(cluster, List.of("b", "c"));
             for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
             cluster.assertNothingLost();
         }
@@ -419,5 +398,13 @@ final class RecoveryTest {
         cluster.startReplica(name);
         cluster.assertNothingLost();
         return backup;
+    }
+
+    private static void waitUntilLossIsReported(TestCluster cluster, List<String> names) throws Exception {
+        for (String name : names) {
+            waitUntil(
+                    name + " reports the loss",
+                    () -> !cluster.getReplica(name).host.recoverMajority(false).isEmpty());
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.fenceq.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -55,6 +57,9 @@ final class BrokerConnection {
     /** A broker that has answered only with retryable problems for this long may be cut off from the store. */
     private static final int MAX_FAILING_TICKS = 20;
 
+    /** The home address is tried after a random time of between one and two times this. */
+    private static final int MIN_TICKS_BEFORE_RETURN = 20;
+
     private static final long RESPONSE_TIMEOUT_MILLIS = 15_000;
     private static final long INITIAL_RECONNECT_MILLIS = 20;
     private static final long MAX_RECONNECT_MILLIS = 1_000;
@@ -67,10 +72,16 @@ final class BrokerConnection {
     private final Runnable flushAction = this::flush;
     private final ArrayDeque<Exchange> unsentExchanges = new ArrayDeque<>();
 
-    /** The current stream, and earlier ones that received go_away and still owe responses. */
+    /** The current and the next stream, and earlier ones that received go_away and still owe responses. */
     private final List<BrokerStream> streams = new ArrayList<>(2);
 
     private @Nullable BrokerStream currentStream;
+    /** Opened after go_away. The current stream carries the requests until this one has a frame or has failed. */
+    private @Nullable BrokerStream nextStream;
+
+    /** Tries the home address while another is in use. It becomes the next stream if the broker accepts it. */
+    private @Nullable BrokerStream homeStream;
+
     private boolean isReady;
     private boolean isStarted;
     private boolean isClosed;
@@ -78,6 +89,10 @@ final class BrokerConnection {
     private boolean isOutageLogged;
     private String latestRefusal = "";
     private int addressIndex;
+    /** Clients return to their first address, because a restarted broker would otherwise stay without any. */
+    private int homeAddressIndex;
+
+    private int remainingTicksBeforeReturn;
     private long lastRequestId;
 
     /** The number of streams opened since one last stayed ready until a tick. */
@@ -93,6 +108,7 @@ final class BrokerConnection {
         this.addressIndex = preferredAddress != null
                 ? addresses.indexOf(preferredAddress)
                 : environment.getRandom().nextInt(addresses.size());
+        this.homeAddressIndex = addressIndex;
         this.observer = observer;
     }
 
@@ -109,6 +125,8 @@ final class BrokerConnection {
         isClosed = true;
         isReady = false;
         currentStream = null;
+        nextStream = null;
+        homeStream = null;
         streams.forEach(BrokerStream::close);
         streams.clear();
         unsentExchanges.clear();
@@ -169,6 +187,16 @@ final class BrokerConnection {
     }
 
     void handleFrame(BrokerStream stream, ServerFrame frame) {
+        if (stream == homeStream) {
+            if (!isAwayFromHome() || frame.getGoAway() || frame.hasProblem()) {
+                closeStream(stream, "it is not needed");
+                return;
+            }
+            addressIndex = homeAddressIndex;
+            nextStream = stream;
+            homeStream = null;
+        }
+        if (stream == nextStream) switchToNextStream();
         if (stream == currentStream && !isReady && !frame.getGoAway() && !frame.hasProblem()) {
             isReady = true;
             if (isOutageLogged) logger.info("Connected to broker {}", stream.address);
@@ -190,7 +218,32 @@ final class BrokerConnection {
             handleRefusal(stream, frame.getProblem());
             return;
         }
-        if (frame.getGoAway() && stream == currentStream) replaceCurrentStream();
+        if (frame.getGoAway() && stream == currentStream) handleGoAway();
+        closeIfUnused(stream);
+    }
+
+    private void handleGoAway() {
+        if (nextStream != null) return;
+        if (isReady && connectCount < addresses.size()) {
+            addressIndex = selectNextAddressIndex();
+            connectCount++;
+            nextStream = createStream(addressIndex);
+        } else {
+            replaceCurrentStream();
+        }
+    }
+
+    private void switchToNextStream() {
+        BrokerStream previousStream = requireNonNull(currentStream);
+        currentStream = nextStream;
+        nextStream = null;
+        isReady = false;
+        failingTickCount = -1;
+        observer.onStreamEnded();
+        closeIfUnused(previousStream);
+    }
+
+    private void closeIfUnused(BrokerStream stream) {
         if (stream != currentStream && stream.getExchanges().isEmpty()) closeStream(stream, "it is stopping");
     }
 
@@ -215,6 +268,8 @@ final class BrokerConnection {
     void closeStream(BrokerStream stream, String reason) {
         if (!streams.remove(stream)) return;
         stream.close();
+        if (stream == homeStream) homeStream = null;
+        if (nextStream != null && (stream == nextStream || stream == currentStream)) switchToNextStream();
         if (stream == currentStream) {
             if (!isOutageLogged) logger.warn("No connection to broker {}: {}; reconnecting", stream.address, reason);
             isOutageLogged = true;
@@ -253,21 +308,41 @@ final class BrokerConnection {
     private void openStream() {
         if (isClosed) return;
         connectCount++;
-        currentStream = new BrokerStream(this, environment, addresses.get(addressIndex));
-        streams.add(currentStream);
+        currentStream = createStream(addressIndex);
+    }
+
+    private BrokerStream createStream(int index) {
+        var stream = new BrokerStream(this, environment, addresses.get(index));
+        streams.add(stream);
+        return stream;
     }
 
     private void runTick() {
         if (isClosed) return;
         environment.schedule(TICK_MILLIS, this::runTick);
-        if (isReady) connectCount = 0;
+        if (isReady && nextStream == null) connectCount = 0;
         long nowMillis = environment.getTimeMillis();
         for (BrokerStream stream : List.copyOf(streams)) checkStream(stream, nowMillis);
         for (Exchange exchange : removeExpired(unsentExchanges, nowMillis)) {
             String detail = "no broker was reachable at " + String.join(",", addresses) + latestRefusal;
             exchange.onResponse(Problems.createResponse(ErrorCode.UNAVAILABLE, detail), false);
         }
-        if (!isClosed) observer.onTick();
+        if (isClosed) return;
+        if (isAwayFromHome() && homeStream == null) countTickBeforeReturn();
+        observer.onTick();
+    }
+
+    private boolean isAwayFromHome() {
+        return isReady && nextStream == null && addressIndex != homeAddressIndex;
+    }
+
+    private void countTickBeforeReturn() {
+        if (remainingTicksBeforeReturn == 0) {
+            remainingTicksBeforeReturn =
+                    environment.getRandom().nextInt(MIN_TICKS_BEFORE_RETURN, 2 * MIN_TICKS_BEFORE_RETURN);
+        } else if (--remainingTicksBeforeReturn == 0) {
+            homeStream = createStream(homeAddressIndex);
+        }
     }
 
     private void checkStream(BrokerStream stream, long nowMillis) {
@@ -277,7 +352,7 @@ final class BrokerConnection {
             exchange.onResponse(Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, detail), false);
         }
         boolean isCurrent = stream == currentStream;
-        int maxSilentTicks = isCurrent && !isReady ? MAX_CONNECTING_TICKS : MAX_SILENT_TICKS;
+        int maxSilentTicks = (isCurrent && !isReady) || stream == nextStream ? MAX_CONNECTING_TICKS : MAX_SILENT_TICKS;
         if (stream.countSilentTick() > maxSilentTicks) {
             closeStream(stream, "it sent nothing for " + maxSilentTicks * TICK_MILLIS + " ms");
         } else if (isCurrent
@@ -285,6 +360,8 @@ final class BrokerConnection {
                 && failingTickCount >= 0
                 && ++failingTickCount > MAX_FAILING_TICKS) {
             closeStream(stream, "it served no request for " + MAX_FAILING_TICKS * TICK_MILLIS + " ms");
+            // This broker accepts streams, so a return to it would succeed while it still serves nothing.
+            if (stream.address.equals(addresses.get(homeAddressIndex))) homeAddressIndex = addressIndex;
         }
     }
 

@@ -26,6 +26,7 @@ final class ScriptedEnvironment implements ClientEnvironment {
 
     final List<ScriptedStream> streams = new ArrayList<>();
     boolean isRefusingConnections;
+    boolean areNewStreamsSilent;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::sequence));
@@ -56,6 +57,7 @@ final class ScriptedEnvironment implements ClientEnvironment {
     @Override
     public Link<ClientFrame> connect(String address, LinkListener<ServerFrame> listener) {
         var stream = new ScriptedStream(address, listener);
+        stream.isSilent = areNewStreamsSilent;
         streams.add(stream);
         execute(isRefusingConnections ? listener::onClosed : stream::sendHeartbeats);
         return stream;

@@ -1,0 +1,127 @@
+package io.fenceq.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.ServerFrame;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How a connection moves between brokers, observed through a producer. */
+class BrokerConnectionTest {
+    private static final String HOME_ADDRESS = "a:1";
+    private static final long MAX_RETURN_MILLIS = 10_500;
+
+    private final ScriptedEnvironment environment = new ScriptedEnvironment();
+    private final Producer producer = new Producer(
+            environment, ClientOptions.of(List.of(HOME_ADDRESS, "b:1")).withPreferredAddress(HOME_ADDRESS));
+    private ScriptedStream firstStream;
+
+    @BeforeEach
+    void connect() {
+        var unused = enqueueTask();
+        firstStream = environment.getStream();
+        firstStream.accept(firstStream.takeRequest());
+        environment.advance(1_000);
+    }
+
+    @Test
+    void sendsToStoppingBrokerUntilNextBrokerAnswers() {
+        ScriptedStream nextStream = sendGoAwayWhileOthersAreSilent();
+        assertServedBy(firstStream);
+        assertFalse(firstStream.isClosed);
+
+        nextStream.deliver(ServerFrame.newBuilder());
+        assertTrue(firstStream.isClosed);
+        assertServedBy(nextStream);
+    }
+
+    @Test
+    void leavesStoppingBrokerIfNextConnectionFails() {
+        sendGoAwayWhileOthersAreSilent().disconnect();
+        assertTrue(firstStream.isClosed);
+    }
+
+    @Test
+    void awaitsPendingConnectionIfStoppingBrokerDisconnects() {
+        ScriptedStream nextStream = sendGoAwayWhileOthersAreSilent();
+        firstStream.disconnect();
+        assertSame(nextStream, environment.getStream());
+
+        nextStream.deliver(ServerFrame.newBuilder());
+        assertServedBy(nextStream);
+    }
+
+    @Test
+    void returnsToHomeAddressOnlyOnceItAcceptsStream() {
+        firstStream.disconnect();
+        ScriptedStream otherStream = environment.getStream();
+        environment.isRefusingConnections = true;
+        environment.advance(2 * MAX_RETURN_MILLIS);
+        assertServedBy(otherStream);
+
+        environment.isRefusingConnections = false;
+        environment.advance(MAX_RETURN_MILLIS);
+        assertEquals(HOME_ADDRESS, environment.getStream().address);
+        assertTrue(otherStream.isClosed);
+        assertServedBy(environment.getStream());
+    }
+
+    @Test
+    void staysAwayFromHomeAddressThatSendsGoAway() {
+        firstStream.disconnect();
+        ScriptedStream otherStream = environment.getStream();
+        environment.areNewStreamsSilent = true;
+        for (int step = 0; step < MAX_RETURN_MILLIS / 100 && environment.streams.size() == 2; step++)
+            environment.advance(100);
+
+        ScriptedStream homeStream = environment.getStream();
+        assertEquals(HOME_ADDRESS, homeStream.address);
+        homeStream.deliver(ServerFrame.newBuilder().setGoAway(true));
+        assertTrue(homeStream.isClosed);
+        assertServedBy(otherStream);
+    }
+
+    @Test
+    void doesNotReturnToBrokerThatServedNoRequest() {
+        var unused = enqueueTask();
+        for (int step = 0; step < 60 && !firstStream.isClosed; step++) {
+            firstStream.takeRequests().forEach(request -> firstStream.refuse(request, ErrorCode.UNAVAILABLE));
+            environment.advance(100);
+        }
+        assertTrue(firstStream.isClosed);
+        environment.advance(MAX_RETURN_MILLIS);
+        assertEquals(2, environment.streams.size());
+    }
+
+    private ScriptedStream sendGoAwayWhileOthersAreSilent() {
+        environment.areNewStreamsSilent = true;
+        firstStream.deliver(ServerFrame.newBuilder().setGoAway(true));
+        return environment.getStream();
+    }
+
+    private void assertServedBy(ScriptedStream stream) {
+        var result = enqueueTask();
+        stream.accept(stream.takeRequest());
+        assertTrue(result.isDone() && !result.isCompletedExceptionally());
+    }
+
+    private CompletableFuture<EnqueueTaskResponse> enqueueTask() {
+        var result = new CompletableFuture<EnqueueTaskResponse>();
+        producer.enqueueTask(
+                EnqueueTaskRequest.newBuilder()
+                        .setQueue("q")
+                        .setTaskKey("charge")
+                        .build(),
+                result);
+        return result;
+    }
+}

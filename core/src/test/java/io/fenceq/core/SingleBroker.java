@@ -66,6 +66,11 @@ final class SingleBroker implements Clock {
         return WALL_ORIGIN_MILLIS + wallOffsetMillis + nowNanos / MILLISECOND;
     }
 
+    /** Moves the clock without running anything. */
+    void pauseMillis(long millis) {
+        nowNanos += millis * MILLISECOND;
+    }
+
     void stepWallClock(long millis) {
         wallOffsetMillis += millis;
     }

@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
+
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.FrameWriter;
@@ -21,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of one OpenStream call. */
 final class ClientStream implements LinkListener<ClientFrame> {
+    /** The API promises a frame every 500 ms, and a stream is checked every 100 ms. */
+    private static final long HEARTBEAT_DELAY = 400 * MILLISECOND;
     // Counted in checks of 100 ms rather than in time, so that a pause of this broker is not taken for the worker's.
-    private static final int IDLE_CHECKS_BEFORE_HEARTBEAT = 5;
     private static final int SILENT_CHECKS_BEFORE_CLOSE = 300;
 
     private final Gateway gateway;
@@ -30,7 +33,7 @@ final class ClientStream implements LinkListener<ClientFrame> {
     private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
     private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
     private @Nullable StreamSession session;
-    private int idleCheckCount;
+    private long heartbeatNanos;
     private int silentCheckCount;
     private boolean isGoingAway;
     private boolean isClosed;
@@ -39,16 +42,16 @@ final class ClientStream implements LinkListener<ClientFrame> {
         this.gateway = gateway;
         this.principal = principal;
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
-        writer.append();
+        append(FrameWriter.SMALL_MESSAGE_BYTES);
     }
 
     ServerFrame.Builder append(int bytes) {
-        idleCheckCount = 0;
+        postponeHeartbeat();
         return writer.append(bytes);
     }
 
     void pushTask(LeasedTask.Builder task, int bytes) {
-        idleCheckCount = 0;
+        postponeHeartbeat();
         writer.appendUrgent(bytes).addTasks(task);
     }
 
@@ -90,10 +93,6 @@ final class ClientStream implements LinkListener<ClientFrame> {
         gateway.removeStream(this);
     }
 
-    boolean isGoingAway() {
-        return isGoingAway;
-    }
-
     void sendGoAway() {
         if (isGoingAway) return;
         isGoingAway = true;
@@ -102,10 +101,14 @@ final class ClientStream implements LinkListener<ClientFrame> {
     }
 
     void checkLiveness() {
-        if (++idleCheckCount >= IDLE_CHECKS_BEFORE_HEARTBEAT) append(0);
+        if (gateway.pools.context.getNanos() > heartbeatNanos) append(0);
         if (session == null) return;
         session.offerCredits();
         if (++silentCheckCount >= SILENT_CHECKS_BEFORE_CLOSE) close();
+    }
+
+    private void postponeHeartbeat() {
+        heartbeatNanos = gateway.pools.context.getNanos() + HEARTBEAT_DELAY;
     }
 
     private @Nullable Problem subscribe(ClientFrame frame) {

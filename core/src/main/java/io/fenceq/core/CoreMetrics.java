@@ -45,7 +45,8 @@ public final class CoreMetrics {
         ENQUEUE("fenceq_enqueue_latency_seconds", "Time from the arrival of an enqueue request to its response."),
         COMPLETION("fenceq_completion_latency_seconds", "Time from the arrival of a completion to its response."),
         STORE_WRITE("fenceq_store_write_latency_seconds", "Duration of write requests that the store answered."),
-        STORE_READ("fenceq_store_read_latency_seconds", "Duration of read requests that the store answered.");
+        STORE_READ("fenceq_store_read_latency_seconds", "Duration of read requests that the store answered."),
+        TAKEOVER("fenceq_takeover_latency_seconds", "Time from the assignment of a shard to its opening.");
 
         private final String metricName;
         private final String help;

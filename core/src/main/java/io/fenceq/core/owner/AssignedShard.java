@@ -2,6 +2,7 @@ package io.fenceq.core.owner;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.common.Admission;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.lease.LeaseAcquisition;
@@ -34,6 +35,7 @@ final class AssignedShard implements ShardListener {
     private final Timers.Timer holdTimer;
     private LeaseAcquisition acquisition;
     private @Nullable Shard shard;
+    private long acquisitionStartNanos;
     private boolean isHandedOver;
 
     AssignedShard(Owner owner, int id) {
@@ -115,6 +117,7 @@ final class AssignedShard implements ShardListener {
 
     @Override
     public void onOpened(Shard openedShard) {
+        owner.context.metrics.recordLatency(Latency.TAKEOVER, owner.context.getNanos() - acquisitionStartNanos);
         holdTimer.cancel();
         for (HeldRequest held; (held = heldRequests.poll()) != null; ) {
             openedShard.handleRequest(held.request, held.responder);
@@ -148,6 +151,7 @@ final class AssignedShard implements ShardListener {
     }
 
     private LeaseAcquisition startAcquisition() {
+        acquisitionStartNanos = owner.context.getNanos();
         return new LeaseAcquisition(owner.context, owner.pipelines, owner.membership, id, lease -> {
             shard = new Shard(owner.resources, id, lease, this);
             shard.load();

@@ -7,6 +7,8 @@
   <description>The fenceq command.</description>
 
   <dependencies>
+    <!-- First on the class path: the class archive cannot hold it, and a search would open every jar before it. -->
+    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-raft</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-postgres</artifactId></dependency>
@@ -14,7 +16,6 @@
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-embedded</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><scope>compile</scope><exclusions><exclusion><groupId>org.junit.jupiter</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><version>1.5.18</version></dependency>
     <dependency><groupId>net.logstash.logback</groupId><artifactId>logstash-logback-encoder</artifactId><version>8.1</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import io.fenceq.transport.CertificateAuthority;
+import io.fenceq.transport.CertificateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,12 +52,12 @@ final class CertificatesCommand implements Callable<Integer> {
                     ? List.of()
                     : Splitter.on(',').trimResults().splitToList(nameAndHosts.get(1));
             authority.issueNodeCertificate(name, hosts, Duration.ofDays(validityDays));
-            System.out.println("Wrote " + CertificateAuthority.getCertificateFile(directory, name) + " and "
-                    + CertificateAuthority.getKeyFile(directory, name));
+            System.out.println("Wrote " + CertificateFiles.getCertificateFile(directory, name) + " and "
+                    + CertificateFiles.getKeyFile(directory, name));
         }
         System.out.println("Give every node and client "
-                + CertificateAuthority.getCertificateFile(directory, CertificateAuthority.NAME) + ". Keep "
-                + CertificateAuthority.getKeyFile(directory, CertificateAuthority.NAME) + " off the nodes.");
+                + CertificateFiles.getCertificateFile(directory, CertificateAuthority.NAME) + ". Keep "
+                + CertificateFiles.getKeyFile(directory, CertificateAuthority.NAME) + " off the nodes.");
         return 0;
     }
 }

@@ -317,14 +317,15 @@ public final class LocalCluster implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             if (isExitFatal) checkNoNodeHasExited();
-            String obstacle = SettlementCheck.findBrokerObstacle(clientSecurity, selectActiveNodes(getBrokers()));
-            if (obstacle == null)
-                obstacle = SettlementCheck.findStoreObstacle(
+            String unmetCondition =
+                    SettlementCheck.findUnmetBrokerCondition(clientSecurity, selectActiveNodes(getBrokers()));
+            if (unmetCondition == null)
+                unmetCondition = SettlementCheck.findUnmetStoreCondition(
                         new StoreAdmin(transportSecurity), selectActiveNodes(getStores()));
-            if (obstacle == null) return;
+            if (unmetCondition == null) return;
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("the cluster did not settle within " + timeout.toSeconds() + " s: " + obstacle
-                        + "; the logs are in " + dataDirectory);
+                throw new IOException("the cluster did not settle within " + timeout.toSeconds() + " s: "
+                        + unmetCondition + "; the logs are in " + dataDirectory);
             }
             Thread.sleep(POLL_INTERVAL_MILLIS);
         }

@@ -1,7 +1,7 @@
 package io.fenceq.cli;
 
-import static io.fenceq.transport.CertificateAuthority.getCertificateFile;
-import static io.fenceq.transport.CertificateAuthority.getKeyFile;
+import static io.fenceq.transport.CertificateFiles.getCertificateFile;
+import static io.fenceq.transport.CertificateFiles.getKeyFile;
 
 import io.fenceq.broker.auth.Token;
 import io.fenceq.broker.auth.TokenFile;

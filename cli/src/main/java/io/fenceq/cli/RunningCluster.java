@@ -81,16 +81,18 @@ final class RunningCluster implements StressedCluster {
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(broker.logFile())))
                     .start();
         }
-        for (String obstacle;
-                (obstacle = SettlementCheck.findBrokerObstacle(ClientSecurity.NONE, getBrokers())) != null; ) {
-            pauseBeforeRetry(deadlineNanos, obstacle);
+        for (String unmetCondition;
+                (unmetCondition = SettlementCheck.findUnmetBrokerCondition(ClientSecurity.NONE, getBrokers()))
+                        != null; ) {
+            pauseBeforeRetry(deadlineNanos, unmetCondition);
         }
     }
 
-    private static void pauseBeforeRetry(long deadlineNanos, String obstacle) throws IOException, InterruptedException {
+    private static void pauseBeforeRetry(long deadlineNanos, String unmetCondition)
+            throws IOException, InterruptedException {
         if (System.nanoTime() - deadlineNanos > 0) {
             throw new IOException(
-                    "the restart did not finish within " + RESTART_TIMEOUT.toSeconds() + " s: " + obstacle);
+                    "the restart did not finish within " + RESTART_TIMEOUT.toSeconds() + " s: " + unmetCondition);
         }
         Thread.sleep(POLL_INTERVAL_MILLIS);
     }

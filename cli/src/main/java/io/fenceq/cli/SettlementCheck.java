@@ -27,7 +27,7 @@ final class SettlementCheck {
     private SettlementCheck() {}
 
     /** Returns why {@code brokers} disagree on the membership or lack their assigned shards, or null. */
-    static @Nullable String findBrokerObstacle(ClientSecurity security, List<ClusterNode> brokers) {
+    static @Nullable String findUnmetBrokerCondition(ClientSecurity security, List<ClusterNode> brokers) {
         if (brokers.isEmpty()) return "no broker is running";
         Set<String> expectedNames = brokers.stream().map(ClusterNode::name).collect(Collectors.toSet());
         Set<Long> viewVersions = new HashSet<>();
@@ -55,7 +55,8 @@ final class SettlementCheck {
     }
 
     /** Returns why {@code stores} would not all count toward a majority after a crash, or null if they would. */
-    static @Nullable String findStoreObstacle(StoreAdmin admin, List<ClusterNode> stores) throws InterruptedException {
+    static @Nullable String findUnmetStoreCondition(StoreAdmin admin, List<ClusterNode> stores)
+            throws InterruptedException {
         for (ClusterNode store : stores) {
             try {
                 NodeStatus status = admin.getStatus(requireNonNull(store.address()), Duration.ofMillis(TIMEOUT_MILLIS));

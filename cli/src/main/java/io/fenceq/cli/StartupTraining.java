@@ -1,9 +1,19 @@
 package io.fenceq.cli;
 
+import static io.fenceq.transport.CertificateFiles.getCertificateFile;
+import static io.fenceq.transport.CertificateFiles.getKeyFile;
+
+import io.fenceq.broker.Broker;
+import io.fenceq.broker.BrokerConfig;
+import io.fenceq.broker.BrokerSecurity;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.embedded.EmbeddedServer;
+import io.fenceq.store.testing.InMemoryCluster;
+import io.fenceq.transport.CertificateAuthority;
+import io.fenceq.transport.TransportSecurity;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +34,7 @@ final class StartupTraining {
     public static void main(String[] arguments) {
         try {
             carryTask(Path.of(arguments[0]));
+            listQueuesOverTls(Path.of(arguments[0], "tls"));
         } catch (Exception e) {
             NodeRunner.haltProcess(e);
         }
@@ -43,6 +54,24 @@ final class StartupTraining {
             CompletableFuture<Boolean> handled = new CompletableFuture<>();
             client.startWorker(NAME, WorkerOptions.getDefaults(), task -> handled.complete(true));
             handled.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        }
+    }
+
+    private static void listQueuesOverTls(Path directory) throws IOException {
+        CertificateAuthority.openOrCreate(directory)
+                .issueNodeCertificate(NAME, List.of("127.0.0.1"), Duration.ofDays(1));
+        Path authorityFile = getCertificateFile(directory, CertificateAuthority.NAME);
+        var security = TransportSecurity.loadMutualTls(
+                authorityFile, getCertificateFile(directory, NAME), getKeyFile(directory, NAME));
+        var store = new InMemoryCluster(1);
+        try (Broker broker = Broker.start(
+                new BrokerConfig(
+                        NAME, "127.0.0.1:0", "127.0.0.1:0", null, 1, BrokerConfig.getDefaultBufferBudgetBytes()),
+                new BrokerSecurity(security, null, List.of()),
+                eventLoop -> CompletableFuture.completedFuture(store.connect(eventLoop)),
+                NodeRunner::haltProcess)) {
+            FenceqCommand.createCommandLine()
+                    .execute("queue", "list", "--address=" + broker.getHttpAddress(), "--tls-ca=" + authorityFile);
         }
     }
 }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.TextFormat;
-import io.fenceq.core.access.AuditListener;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -40,7 +39,6 @@ final class SingleBroker implements Clock {
     private ArrayDeque<Runnable> storeCallbacks;
     private ArrayDeque<Runnable> handOffs;
     private Gateway gateway;
-    private AuditListener auditListener = (caller, request, response) -> {};
     private Store store;
     private BrokerCore core;
     private Principal principal = Principal.ANONYMOUS;
@@ -81,10 +79,6 @@ final class SingleBroker implements Clock {
 
     Gateway getGateway() {
         return gateway;
-    }
-
-    void setAuditListener(AuditListener listener) {
-        auditListener = listener;
     }
 
     /** Returns the store reads since the previous call. */
@@ -217,7 +211,7 @@ final class SingleBroker implements Clock {
         gateway = core.createGateways(
                         handOffs::add,
                         List.of(new GatewayThread(handOffs::add, this, peers, random)),
-                        (caller, request, response) -> auditListener.onOperatorAction(caller, request, response))
+                        (caller, request, response) -> {})
                 .get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);
     }

@@ -1,6 +1,8 @@
 package io.fenceq.transport;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.fenceq.transport.CertificateFiles.getCertificateFile;
+import static io.fenceq.transport.CertificateFiles.getKeyFile;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
@@ -75,14 +77,6 @@ public final class CertificateAuthority {
             writeFiles(directory, NAME, builder, keys.getPrivate(), keys.getPrivate());
         }
         return new CertificateAuthority(directory);
-    }
-
-    public static Path getCertificateFile(Path directory, String name) {
-        return directory.resolve(name + ".crt");
-    }
-
-    public static Path getKeyFile(Path directory, String name) {
-        return directory.resolve(name + ".key");
     }
 
     /** Writes or replaces the files of a node that is reached under {@code hosts}, which are names or IP addresses. */

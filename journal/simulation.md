@@ -97,3 +97,9 @@ fault was added. Two defects need more than the 200 seeds that `mvn verify` runs
 14.3 million tasks, 1.3 million faults and 1.9 million uncertain writes, in 6 minutes on a shared machine. 99,997 seeds
 passed. Seeds 32597, 37987 and 92420 failed on the ambiguous identity above, and pass with the corrected checker and the
 same product code.
+
+## A check that had become too weak
+
+When the operator began to cancel leased tasks, `HandlerMonitor` was changed to skip every overlap that involved a cancelled task. It now skips only
+an overlap between the attempt that a cancellation with `allowLeased` ended and a later task. To compare the two, the broker was made to ignore
+`allowLeased`, and the rule of `FencedAttempts` that reports this first was disabled. Of 2,000 seeds, the weak monitor failed none and the strict one 14.

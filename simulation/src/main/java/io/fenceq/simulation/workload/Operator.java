@@ -200,8 +200,8 @@ final class Operator {
                 .setQueue(task.getQueue())
                 .setTaskKey(taskKey)
                 .setAction(RepairAction.CANCEL)
-                .setSuccessors(drawSuccessorAction())
-                .setAllowLeased(scheduler.drawChance(0.8));
+                .setSuccessors(drawSuccessorAction());
+        if (scheduler.drawChance(0.8)) repair.setAllowLeased(true).setReason(HandlerMonitor.ALLOW_LEASED_REASON);
         if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
     }
 

@@ -203,6 +203,7 @@ class SqsMessageTest extends SqsTestBase {
         changeVisibility(url, first, 1);
         Message again = receiveMessage(url, "first");
         assertEquals("2", again.attributesAsStrings().get("ApproximateReceiveCount"));
+        assertEquals("2", again.attributesAsStrings().get("FenceqAttempt"));
         assertError(INVALID_PARAMETER, () -> deleteMessage(url, first));
         assertError(INVALID_PARAMETER, () -> changeVisibility(url, first, 0));
         deleteMessage(url, again);

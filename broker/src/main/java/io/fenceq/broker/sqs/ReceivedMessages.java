@@ -57,6 +57,8 @@ final class ReceivedMessages {
         Map<String, String> attributes = new HashMap<>();
         attributes.put("ApproximateFirstReceiveTimestamp", Long.toString(System.currentTimeMillis()));
         attributes.put("ApproximateReceiveCount", Integer.toString(getReceiveCount(task)));
+        // Unlike the receive count, it does not repeat after a restore, so it is part of the fencing token.
+        attributes.put("FenceqAttempt", Integer.toString(task.getAttempt()));
         attributes.put("MessageDeduplicationId", key.deduplicationId());
         attributes.put("MessageGroupId", task.hasOrderingKey() ? task.getOrderingKey() : key.messageId());
         attributes.put("SenderId", SqsNames.ACCOUNT_ID);

@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { BrokerConnection } from "./broker-connection.js";
 import { createCallError } from "./errors.js";
 import type { LinkOpener } from "./grpc-link.js";
@@ -68,6 +69,8 @@ export class Producer {
       const bytes = Request.encode(Request.create({ [operation]: fields })).finish();
       const request = Request.decode(bytes);
       if (request[operation] === undefined) throw new RangeError(`unknown operation: ${operation}`);
+      const change = request.createQueue ?? request.updateQueue ?? request.deleteQueue ?? request.updateOrderingKey;
+      if (change) change.requestId ||= randomUUID();
       const refusal = this.reserveBuffer(bytes.length);
       const callback: CallCallback = (response, mayBeApplied) => {
         const queue = response.createQueue ?? response.getQueue;

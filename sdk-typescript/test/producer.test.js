@@ -63,6 +63,19 @@ test("a retry sends the payload as it was at the call", async (context) => {
   assert.equal((await result).taskId, "18446744073709551615");
 });
 
+test("all tries of a change have one request ID", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const result = producer.call("updateQueue", { queue: "payments", settings: { paused: true } });
+  const first = await takeRequest();
+  const { requestId } = first.updateQueue;
+  respond(first, { problem: createProblem("OUTCOME_UNKNOWN", "") });
+  const retry = await takeRequest();
+  respond(retry, { updateQueue: {} });
+  await result;
+  assert.notEqual(requestId, "");
+  assert.equal(retry.updateQueue.requestId, requestId);
+});
+
 test("waiting tasks of a key share a request, and get their own results if it is refused", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context);
   const results = Promise.allSettled(["a", "b", "c", "d"].map((key) => producer.enqueueTask("q", createTask(key))));

@@ -1,5 +1,6 @@
 package io.fenceq.client;
 
+import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -95,7 +96,10 @@ public final class Producer {
         };
         Problem refusal = reserveBuffer(requestBytes);
         if (refusal == null) {
-            caller.call(request.toBuilder(), computeDeadlineMillis(), callback);
+            caller.call(
+                    Changes.addRequestId(request, environment.getRandom()).toBuilder(),
+                    computeDeadlineMillis(),
+                    callback);
         } else {
             callback.onResult(Response.newBuilder().setProblem(refusal).build(), false);
         }
@@ -124,7 +128,7 @@ public final class Producer {
 
     private static boolean isReadOnly(Request request) {
         String operation = request.getOperationCase().name();
-        return operation.startsWith("GET_") || operation.startsWith("LIST_");
+        return operation.startsWith("GET_") || operation.startsWith("LIST_") || request.hasSearchTasks();
     }
 
     private long computeDeadlineMillis() {

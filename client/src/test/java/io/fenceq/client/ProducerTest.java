@@ -195,6 +195,20 @@ class ProducerTest {
     }
 
     @Test
+    void givesEachChangeOneRequestIdForAllItsTries() {
+        Request.Builder update = Request.newBuilder();
+        update.getUpdateQueueBuilder().setQueue("q");
+        producer.call(update.build(), new CompletableFuture<>());
+        String requestId = getStream().takeRequest().getUpdateQueue().getRequestId();
+        getStream().disconnect();
+
+        assertFalse(requestId.isEmpty());
+        assertEquals(requestId, getStream().takeRequest().getUpdateQueue().getRequestId());
+        producer.call(update.build(), new CompletableFuture<>());
+        assertNotEquals(requestId, getStream().takeRequest().getUpdateQueue().getRequestId());
+    }
+
+    @Test
     void doesNotRepeatRepairWithUnknownOutcome() {
         var repair = new CompletableFuture<Response>();
         producer.call(

@@ -60,6 +60,19 @@ class SqsQueueTest extends SqsTestBase {
     }
 
     @Test
+    void ignoresADelayedCopyOfARetriedCall() throws Exception {
+        String url = createQueue("retried");
+        String body = "{\"QueueUrl\": \"" + url + "\", \"Tags\": {\"team\": \"payments\"}}";
+        String[] headers = {"X-Amz-Target", "AmazonSQS.TagQueue", "amz-sdk-invocation-id", "first"};
+        assertEquals(200, cluster.sendRequest("POST", "/", body, headers).statusCode());
+        sqs.untagQueue(request -> request.queueUrl(url).tagKeys("team"));
+
+        assertEquals(200, cluster.sendRequest("POST", "/", body, headers).statusCode());
+        assertEquals(
+                Map.of(), sqs.listQueueTags(request -> request.queueUrl(url)).tags());
+    }
+
+    @Test
     void refusesWhatItCannotHonor() {
         String url = createQueue("refusing", "DeduplicationScope", "messageGroup");
         assertError(UNSUPPORTED, () -> sqs.createQueue(request -> request.queueName("standard")));

@@ -1,19 +1,25 @@
 package io.fenceq.core;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever a client sends, the core answers once and keeps running: an exception in the core stops the broker. */
 class RandomRequestTest {
@@ -29,8 +35,27 @@ class RandomRequestTest {
     private final List<String> receipts = new ArrayList<>(List.of(""));
     private SplittableRandom random;
 
+    static LongStream createSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seedCount", 3));
+    }
+
+    @Test
+    void refusesAnUnknownSuccessorAction() {
+        broker.createQueue("q0", "");
+        Request.Builder request = Request.newBuilder();
+        request.getRepairTasksBuilder()
+                .setQueue("q0")
+                .setAction(RepairAction.RETRY)
+                .setState(TaskState.READY)
+                .setSuccessorsValue(9);
+
+        assertEquals(
+                ErrorCode.INVALID_ARGUMENT,
+                broker.await(broker.submit(request.build())).getProblem().getCode());
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @MethodSource("createSeeds")
     void answersEveryRequestOnce(long seed) {
         random = new SplittableRandom(seed);
         broker.createQueue("q0", "");

@@ -62,6 +62,7 @@ final class QueueActions {
                 QueueAttributes.MESSAGE_GROUP_SCOPE.equals(attributes.get(QueueAttributes.DEDUPLICATION_SCOPE));
         var creation = CreateQueueRequest.newBuilder()
                 .setQueue(name)
+                .setRequestId(call.getInvocationId())
                 .setOrderingGroup(name)
                 .setPartitionCount(hasGroupScope ? PARTITION_COUNT : 1)
                 .setSettings(QueueAttributes.createSettings(attributes)
@@ -145,14 +146,20 @@ final class QueueActions {
                 .thenApply(done -> Map.of());
     }
 
+    CompletableFuture<?> deleteQueue(SqsCall call, QueueInput input) {
+        return deleteQueue(call, SqsNames.parseQueueUrl(input.queueUrl()), 0);
+    }
+
     /** The native API deletes only an empty queue. The time limit of the purge ends the repetition. */
-    CompletableFuture<Object> deleteQueue(SqsCall call, QueueInput input) {
-        String name = SqsNames.parseQueueUrl(input.queueUrl());
+    private CompletableFuture<Object> deleteQueue(SqsCall call, String name, int purgeCount) {
+        String requestId = call.getInvocationId().isEmpty() ? "" : call.getInvocationId() + "/" + purgeCount;
         return call.submitRequest(Request.newBuilder()
-                        .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(name)))
+                        .setDeleteQueue(
+                                DeleteQueueRequest.newBuilder().setQueue(name).setRequestId(requestId)))
                 .thenCompose(response -> {
                     if (response.getProblem().getCode() == ErrorCode.QUEUE_CONFLICT) {
-                        return QueuePurge.purgeQueue(call, name).thenCompose(done -> deleteQueue(call, input));
+                        return QueuePurge.purgeQueue(call, name)
+                                .thenCompose(done -> deleteQueue(call, name, purgeCount + 1));
                     }
                     configs.removeConfig(name);
                     SqsCall.checkResponse(response);
@@ -161,6 +168,7 @@ final class QueueActions {
     }
 
     private CompletableFuture<Object> updateQueue(SqsCall call, UpdateQueueRequest.Builder update) {
+        update.setRequestId(call.getInvocationId());
         return call.executeRequest(Request.newBuilder().setUpdateQueue(update)).thenApply(response -> {
             configs.updateConfig(response.getUpdateQueue());
             return Map.of();

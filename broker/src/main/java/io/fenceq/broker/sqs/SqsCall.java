@@ -35,6 +35,11 @@ final class SqsCall {
                 .thenApply(Response::getGetQueue);
     }
 
+    /** Returns the ID that an AWS SDK sends with every try of one call, or the empty string. */
+    String getInvocationId() {
+        return context.request().headers().get("amz-sdk-invocation-id", "");
+    }
+
     long getElapsedMillis() {
         return (System.nanoTime() - startNanos) / 1_000_000;
     }

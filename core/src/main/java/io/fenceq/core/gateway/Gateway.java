@@ -13,6 +13,7 @@ import io.fenceq.core.common.Admission;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.membership.ClusterSnapshot;
+import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
@@ -132,7 +133,7 @@ public final class Gateway implements Role {
         if (request.hasLeaseTasks()) return polls.leaseTasks(principal, request.getLeaseTasks(), admittedCallback);
         var call = new Call(context, principal, nextCallId, admittedCallback);
         nextCallId += Math.max(1, Enqueues.countTasks(request));
-        startCall(call, request);
+        startCall(call, Changes.addRequestId(request, context.random));
         return () -> {};
     }
 
@@ -183,10 +184,7 @@ public final class Gateway implements Role {
                 var query = request.getGetOrderingKey();
                 taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), "");
             }
-            case UPDATE_ORDERING_KEY -> {
-                var update = request.getUpdateOrderingKey();
-                taskRequests.routeByKey(call, request, update.getQueue(), update.getOrderingKey(), "");
-            }
+            case UPDATE_ORDERING_KEY -> taskRequests.updateOrderingKey(call, request);
             case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> taskRequests.routeByReceipt(call, request);
             case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request.getEnqueueTasks());
             case LIST_TASKS -> taskListings.listTasks(call, request.getListTasks());

@@ -9,6 +9,7 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.SyncPartition;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,6 +77,14 @@ final class QueueDirectory {
     void lookUp(Call call, String name, Consumer<QueueDescriptor> onQueue) {
         var request = ShardRequest.newBuilder()
                 .setLookUpQueue(LookUpQueue.newBuilder().setName(name));
+        callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
+    }
+
+    /** Like {@link #lookUp}, but every copy of {@code change} finds the same queue, even if its name has been reused. */
+    void lookUpTarget(Call call, String name, Request change, Consumer<QueueDescriptor> onQueue) {
+        var request = ShardRequest.newBuilder()
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name))
+                .setChangeId(ChangeIds.forLookUp(change));
         callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
     }
 
@@ -189,7 +198,7 @@ final class QueueDirectory {
         });
     }
 
-    private QueueRoute toRoute(QueueDescriptor queue) {
+    QueueRoute toRoute(QueueDescriptor queue) {
         return QueueRoute.of(queue, context.layout.getShardCount());
     }
 

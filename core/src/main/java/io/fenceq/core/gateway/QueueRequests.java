@@ -61,7 +61,7 @@ final class QueueRequests {
 
     void deleteQueue(Call call, Request request) {
         String name = request.getDeleteQueue().getQueue();
-        directory.lookUp(call, name, queue -> {
+        directory.lookUpTarget(call, name, request, queue -> {
             Consumer<Optional<QueueState>> onState = state -> {
                 if (state.isEmpty()) {
                     call.reply(Response.newBuilder().setDeleteQueue(DeleteQueueResponse.getDefaultInstance()));
@@ -69,7 +69,7 @@ final class QueueRequests {
                     call.fail(ErrorCode.QUEUE_CONFLICT, "queue=" + name + " has unfinished or dead-lettered tasks");
                 }
             };
-            var deletion = ShardRequest.newBuilder().setRequest(request).addQueueIds(queue.getQueueId());
+            var deletion = ChangeIds.createRequest(request).addQueueIds(queue.getQueueId());
             directory.callCatalog(call, name, deletion, current -> {
                 call.isInDoubt = true;
                 if (current.isEmpty() || current.get().getQueueId() != queue.getQueueId())
@@ -111,7 +111,7 @@ final class QueueRequests {
 
     private void changeQueue(
             Call call, String name, Request request, Consumer<Queue.Builder> onQueue, Runnable onAbsent) {
-        directory.callCatalog(call, name, ShardRequest.newBuilder().setRequest(request), queue -> {
+        directory.callCatalog(call, name, ChangeIds.createRequest(request), queue -> {
             if (queue.isEmpty()) {
                 onAbsent.run();
                 return;

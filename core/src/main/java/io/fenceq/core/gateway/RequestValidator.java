@@ -10,6 +10,7 @@ import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.monitoring.ActivityHistory;
+import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -108,6 +109,7 @@ final class RequestValidator {
 
     private void checkRequest(Request request) {
         checkKnownFields(request);
+        checkLength("requestId", Changes.getRequestId(request), MAX_KEY_BYTES);
         switch (request.getOperationCase()) {
             case ENQUEUE_TASK -> checkTask(request.getEnqueueTask());
             case ENQUEUE_TASKS -> {
@@ -288,9 +290,8 @@ final class RequestValidator {
         if (action == RepairAction.REPAIR_ACTION_UNSPECIFIED || action == RepairAction.UNRECOGNIZED) {
             throw new InvalidRequest("action is required: retry, cancel or redrive");
         }
-        boolean hasChoice =
-                successors == SuccessorAction.RELEASE_SUCCESSORS || successors == SuccessorAction.CANCEL_SUCCESSORS;
-        if (hasChoice != (action == RepairAction.CANCEL)) {
+        boolean hasChoice = successors != SuccessorAction.SUCCESSOR_ACTION_UNSPECIFIED;
+        if (successors == SuccessorAction.UNRECOGNIZED || hasChoice != (action == RepairAction.CANCEL)) {
             throw new InvalidRequest(
                     "successors (releaseSuccessors or cancelSuccessors) is required with, and only with, action=cancel");
         }

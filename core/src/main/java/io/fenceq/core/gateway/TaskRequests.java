@@ -11,6 +11,7 @@ import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -48,6 +49,22 @@ final class TaskRequests {
                                 .addCallIds(call.id)
                                 .setRequest(request),
                         () -> routeByKey(call, request, queue, orderingKey, taskKey),
+                        response -> call.reply(response.getResponse())));
+    }
+
+    void updateOrderingKey(Call call, Request request) {
+        UpdateOrderingKeyRequest update = request.getUpdateOrderingKey();
+        directory.lookUpTarget(
+                call,
+                update.getQueue(),
+                request,
+                queue -> directory.callPartition(
+                        call,
+                        List.of(update.getQueue()),
+                        ChangeIds.createRequest(request)
+                                .setShard(directory.toRoute(queue).getShard(update.getOrderingKey()))
+                                .addQueueIds(queue.getQueueId()),
+                        () -> updateOrderingKey(call, request),
                         response -> call.reply(response.getResponse())));
     }
 

@@ -8,6 +8,7 @@ import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.FinishDeletion;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.LookUpQueue;
@@ -15,11 +16,13 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListQueuesRequest;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
 import io.fenceq.store.ReadResult;
 import java.util.function.Consumer;
@@ -29,12 +32,15 @@ import org.jspecify.annotations.Nullable;
 final class CatalogOperation extends RequestOperation {
     private static final ByteString CATALOG_KEY = ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG));
 
+    private @Nullable ChangeRow change;
+
     CatalogOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         super(shard, request, responder);
     }
 
     @Override
     void run() {
+        change = requireChange(request.getChangeId());
         Request clientRequest = request.getRequest();
         switch (clientRequest.getOperationCase()) {
             case CREATE_QUEUE -> createQueue(clientRequest.getCreateQueue());
@@ -50,7 +56,7 @@ final class CatalogOperation extends RequestOperation {
 
     private void lookUpQueue(LookUpQueue lookUp) {
         var row = requireQueue(lookUp.getName());
-        if (isWaiting()) return;
+        if (isWaiting() || answerIfRepeated(lookUp.getName(), row.getValue())) return;
         QueueDescriptor queue = row.getValue();
         if (queue != null && lookUp.getIsStaleAllowed() && row.writeSequence <= shard.tenure.getConfirmedSequence()) {
             replyNow(ShardResponse.newBuilder().addQueues(queue));
@@ -63,7 +69,7 @@ final class CatalogOperation extends RequestOperation {
         var queueRow = requireQueue(creation.getQueue());
         var groupRow = requireGroup(creation.getOrderingGroup());
         var catalogRow = requireMessage(CATALOG_KEY, CatalogRecord.parser());
-        if (isWaiting()) return;
+        if (isWaiting() || answerIfRepeated(creation.getQueue(), queueRow.getValue())) return;
         QueueDescriptor existing = queueRow.getValue();
         GroupRecord group = groupRow.getValue();
         String conflict = existing == null ? null : findDifference(existing, creation);
@@ -74,7 +80,7 @@ final class CatalogOperation extends RequestOperation {
                     + ", not " + creation.getPartitionCount();
         }
         if (conflict != null) {
-            failAfterCommit(ErrorCode.QUEUE_CONFLICT, "queue=" + creation.getQueue() + " conflicts: " + conflict);
+            refuseChange(ErrorCode.QUEUE_CONFLICT, "queue=" + creation.getQueue() + " conflicts: " + conflict);
             return;
         }
         if (existing == null) {
@@ -92,6 +98,9 @@ final class CatalogOperation extends RequestOperation {
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
                     .putAllLabels(creation.getLabelsMap())
                     .build());
+        } else if (existing.getStatus() == Status.DELETING) {
+            // Not the outcome yet: the gateway finishes the deletion, and then repeats the creation.
+            change = null;
         }
         replyWithQueue(queueRow.getValue());
     }
@@ -131,7 +140,7 @@ final class CatalogOperation extends RequestOperation {
 
     private void updateQueue(UpdateQueueRequest update) {
         var row = requireQueue(update.getQueue());
-        if (isWaiting()) return;
+        if (isWaiting() || answerIfRepeated(update.getQueue(), row.getValue())) return;
         QueueDescriptor queue = row.getValue();
         if (queue != null) {
             QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
@@ -139,7 +148,7 @@ final class CatalogOperation extends RequestOperation {
             String excess =
                     Labels.findExcess(next.putAllLabels(update.getLabelsMap()).getLabelsMap());
             if (excess != null) {
-                failAfterCommit(ErrorCode.INVALID_ARGUMENT, excess);
+                refuseChange(ErrorCode.INVALID_ARGUMENT, excess);
                 return;
             }
             row.setValue(next.build());
@@ -149,7 +158,7 @@ final class CatalogOperation extends RequestOperation {
 
     private void beginDeletion(String name) {
         var row = requireQueue(name);
-        if (isWaiting()) return;
+        if (isWaiting() || answerIfRepeated(name, row.getValue())) return;
         QueueDescriptor queue = row.getValue();
         if (queue != null && queue.getQueueId() == request.getQueueIds(0) && queue.getStatus() == Status.ACTIVE) {
             row.setValue(createNextVersion(queue).setStatus(Status.DELETING).build());
@@ -207,7 +216,35 @@ final class CatalogOperation extends RequestOperation {
         return requireMessage(RowKeys.forName(RowKeys.GROUP_NAME, name), GroupRecord.parser());
     }
 
+    /** Answers a copy of a step that has run, without changing anything. Returns false for the first copy. */
+    private boolean answerIfRepeated(String name, @Nullable QueueDescriptor queue) {
+        ChangeRecord outcome = change == null ? null : change.getOutcome();
+        if (outcome == null) return false;
+        Request clientRequest = request.getRequest();
+        if (outcome.hasProblem()) {
+            replyAfterCommit(Response.newBuilder().setProblem(outcome.getProblem()));
+        } else if (clientRequest.hasDeleteQueue() || (queue != null && queue.getQueueId() == outcome.getQueueId())) {
+            replyWithQueue(queue);
+        } else {
+            failAfterCommit(
+                    clientRequest.hasCreateQueue() ? ErrorCode.QUEUE_CONFLICT : ErrorCode.QUEUE_NOT_FOUND,
+                    "queue=" + name + (outcome.getQueueId() == 0 ? " did not exist at" : " was deleted after")
+                            + " an earlier try of this request");
+        }
+        return true;
+    }
+
+    private void refuseChange(ErrorCode code, String detail) {
+        recordOutcome(ChangeRecord.newBuilder().setProblem(Problems.create(code, detail)));
+        failAfterCommit(code, detail);
+    }
+
+    private void recordOutcome(ChangeRecord.Builder outcome) {
+        if (change != null && change.getOutcome() == null) change.setOutcome(outcome);
+    }
+
     private void replyWithQueue(@Nullable QueueDescriptor queue) {
+        recordOutcome(ChangeRecord.newBuilder().setQueueId(queue == null ? 0 : queue.getQueueId()));
         ShardResponse.Builder response = ShardResponse.newBuilder();
         replyAfterCommit(queue == null ? response : response.addQueues(queue));
     }

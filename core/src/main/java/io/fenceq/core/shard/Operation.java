@@ -85,6 +85,11 @@ abstract class Operation {
         return requireRow(key, DeduplicationRow::new);
     }
 
+    /** Returns null if {@code changeId} is empty: the request is no change, or its gateway is of release 0.2.0. */
+    final @Nullable ChangeRow requireChange(ByteString changeId) {
+        return changeId.isEmpty() ? null : requireRow(RowKeys.forChange(changeId), ChangeRow::new);
+    }
+
     final <M extends Message> MessageRow<M> requireMessage(ByteString key, Parser<M> parser) {
         return requireRow(key, (owner, rowKey) -> new MessageRow<>(owner, rowKey, parser));
     }

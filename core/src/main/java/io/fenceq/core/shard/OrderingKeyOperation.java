@@ -1,6 +1,7 @@
 package io.fenceq.core.shard;
 
 import io.fenceq.core.common.Paging;
+import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
@@ -29,13 +30,17 @@ final class OrderingKeyOperation extends RequestOperation {
                 : clientRequest.getUpdateOrderingKey().getOrderingKey();
         long groupId = partition.getDescriptor().getGroup().getGroupId();
         KeyRow key = requireKey(shard.resources.rowKeys.forOrderingKey(groupId, orderingKey));
+        ChangeRow change = requireChange(request.getChangeId());
         if (isWaiting()) return;
         if (clientRequest.hasGetOrderingKey()) {
             describeKey(key, clientRequest.getGetOrderingKey());
         } else {
-            shard.lifecycle.setKeyPaused(
-                    this, key, clientRequest.getUpdateOrderingKey().getPaused());
-            if (isWaiting()) return;
+            if (change == null || change.getOutcome() == null) {
+                shard.lifecycle.setKeyPaused(
+                        this, key, clientRequest.getUpdateOrderingKey().getPaused());
+                if (isWaiting()) return;
+                if (change != null) change.setOutcome(ChangeRecord.newBuilder().setQueueId(partition.getQueueId()));
+            }
             replyAfterCommit(
                     Response.newBuilder().setUpdateOrderingKey(UpdateOrderingKeyResponse.getDefaultInstance()));
         }

@@ -23,6 +23,7 @@ import java.util.Arrays;
  * key/{digest}                       KeyRecord; the digest is of the group ID and the ordering key
  * task/{digest}                      TaskRecord; the digest is of the queue ID and the task key
  * deduplication/{digest}             DeduplicationRecord; the digest is of the queue ID and the deduplication ID
+ * change/{changeId}                  ChangeRecord
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
  * catalog                            CatalogRecord
  * queueName/{name}                   QueueDescriptor
@@ -52,6 +53,7 @@ public final class RowKeys {
     public static final byte KEY = (byte) 0x80;
     public static final byte TASK = (byte) 0xc0;
     public static final byte DEDUPLICATION = (byte) 0xc1;
+    public static final byte CHANGE = (byte) 0xc2;
 
     static final byte DESCRIPTOR_SUFFIX = 0;
     static final byte RECORD_SUFFIX = 1;
@@ -117,6 +119,10 @@ public final class RowKeys {
     static ByteString forTombstone(long queueId) {
         return ByteString.copyFrom(
                 ByteBuffer.allocate(9).put(TOMBSTONE).putLong(queueId).array());
+    }
+
+    static ByteString forChange(ByteString changeId) {
+        return ByteString.copyFrom(forTable(CHANGE)).concat(changeId);
     }
 
     static byte getStateTable(TaskState state) {

@@ -49,6 +49,7 @@ public final class Checkers {
                 new OperatorControls(state, scheduler),
                 new DeduplicationWindows(state, scheduler, () -> areClocksAccurate),
                 new QueueLabels(state),
+                new ChangesApplyOnce(state),
                 new SearchResults(state));
         store.setCommitListener(this::checkCommit);
     }

@@ -150,7 +150,7 @@ public final class CommittedState {
                                     ByteString.copyFrom(key),
                                     parse(TaskRecord.parser(), value),
                                     expiresAtMillis));
-                } else if (key[0] != RowKeys.DEDUPLICATION) {
+                } else if (key[0] != RowKeys.DEDUPLICATION && key[0] != RowKeys.CHANGE) {
                     checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a row of table %s expires", key[0]);
                     putRow(shard, key, value);
                 }

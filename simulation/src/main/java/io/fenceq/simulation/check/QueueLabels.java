@@ -2,7 +2,6 @@ package io.fenceq.simulation.check;
 
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 
-import com.google.common.collect.Sets;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -19,7 +18,7 @@ import java.util.function.Consumer;
  */
 final class QueueLabels implements Invariant {
     private final CommittedState state;
-    private final Set<String> committedRemovals = new HashSet<>();
+    private final Set<String> requestIds = new HashSet<>();
     private final Set<String> removedNames = new HashSet<>();
     private final Map<Long, Map<String, String>> labelsByQueueId = new HashMap<>();
 
@@ -31,10 +30,7 @@ final class QueueLabels implements Invariant {
     public void checkCommit(AppliedCommit commit) {
         for (QueueDescriptor queue : state.queuesByName.values()) {
             Map<String, String> previous = labelsByQueueId.put(queue.getQueueId(), queue.getLabelsMap());
-            if (previous == null) continue;
-            checkLabels(previous, queue.getLabelsMap(), "the catalog");
-            committedRemovals.addAll(
-                    Sets.difference(previous.keySet(), queue.getLabelsMap().keySet()));
+            if (previous != null) checkLabels(previous, queue.getLabelsMap(), "the catalog");
         }
     }
 
@@ -42,6 +38,8 @@ final class QueueLabels implements Invariant {
     public Consumer<Response> observeRequest(Request request) {
         UpdateQueueRequest update = request.getUpdateQueue();
         removedNames.addAll(update.getRemovedLabelsList());
+        // The first copy of a removal may have run before the addition.
+        boolean isRepeat = !update.getRequestId().isEmpty() && !requestIds.add(update.getRequestId());
         QueueDescriptor before = state.queuesByName.get(
                 request.hasUpdateQueue()
                         ? update.getQueue()
@@ -55,10 +53,9 @@ final class QueueLabels implements Invariant {
             checkLabels(before.getLabelsMap(), labels, "a response");
             checkLabels(update.getLabelsMap(), labels, "the response to its update");
             checkLabels(update.getLabelsMap(), after.getLabelsMap(), "the catalog after its update");
-            // A delayed copy of the addition can restore a label after its removal.
             for (String name : update.getRemovedLabelsList()) {
                 checkInvariant(
-                        !before.containsLabels(name) || !labels.containsKey(name) || committedRemovals.contains(name),
+                        !before.containsLabels(name) || !labels.containsKey(name) || isRepeat,
                         "label=%s remains after its removal",
                         name);
             }

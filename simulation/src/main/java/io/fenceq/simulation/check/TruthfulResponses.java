@@ -5,6 +5,7 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import com.google.common.collect.Iterables;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetTaskRequest;
@@ -17,6 +18,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TruthfulResponses implements Invariant {
     private final CommittedState state;
+    private final Map<String, Map<String, QueueDescriptor>> queuesByRequestId = new HashMap<>();
 
     TruthfulResponses(CommittedState state) {
         this.state = state;
@@ -38,7 +41,11 @@ final class TruthfulResponses implements Invariant {
 
     @Override
     public Consumer<Response> observeRequest(Request request) {
-        Map<String, QueueDescriptor> queuesBefore = new TreeMap<>(state.queuesByName);
+        // All copies of a change are one call, which began with the first.
+        String requestId = Changes.getRequestId(request);
+        Map<String, QueueDescriptor> queuesBefore = requestId.isEmpty()
+                ? new TreeMap<>(state.queuesByName)
+                : queuesByRequestId.computeIfAbsent(requestId, id -> new TreeMap<>(state.queuesByName));
         Consumer<Response> operationCheck = switch (request.getOperationCase()) {
             case GET_TASK -> observeGetTask(request.getGetTask());
             case LIST_TASKS -> observeListTasks(request.getListTasks());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.QueueSettings;
@@ -40,6 +41,8 @@ final class Operator {
     private final List<Consumer<Request.Builder>> operations = new ArrayList<>();
 
     private final List<UpdateQueueRequest> labelAdditions = new ArrayList<>();
+    private final List<Request> identifiedChanges = new ArrayList<>();
+    private int repairCount;
 
     Operator(SimulatedCluster cluster, QueueSet queueSet) {
         this.cluster = cluster;
@@ -60,6 +63,8 @@ final class Operator {
                 this::enqueueWithDeduplication,
                 this::enqueueWithDeduplication,
                 this::updateLabels,
+                this::repeatChange,
+                this::repeatChange,
                 this::searchTasks,
                 this::list);
         optional.stream()
@@ -70,7 +75,13 @@ final class Operator {
     void runOperation() {
         Request.Builder request = Request.newBuilder();
         scheduler.drawElement(operations).accept(request);
-        if (request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET) submit(request);
+        if (Changes.isChange(request) && scheduler.drawChance(0.7)) {
+            Request change = Changes.addRequestId(request.build(), scheduler.getRandom());
+            identifiedChanges.add(change);
+            submit(change.toBuilder());
+        } else if (request.getOperationCase() != Request.OperationCase.OPERATION_NOT_SET) {
+            submit(request);
+        }
     }
 
     /** Undoes pauses and rate limits, and retries, redrives or cancels every task that would not run by itself. */
@@ -178,6 +189,11 @@ final class Operator {
         }
     }
 
+    /** Delivers a delayed copy of a change that its client has retried. */
+    private void repeatChange(Request.Builder request) {
+        if (!identifiedChanges.isEmpty()) request.mergeFrom(scheduler.drawElement(identifiedChanges));
+    }
+
     private void searchTasks(Request.Builder request) {
         EnqueueTaskRequest task = drawKnownTask();
         request.getSearchTasksBuilder()
@@ -280,7 +296,11 @@ final class Operator {
         return scheduler.drawElement(tasks.subList(fromIndex, tasks.size()));
     }
 
+    /** Gives each retry and redrive a reason of its own, by which {@code ChangesApplyOnce} counts its effects. */
     private void submit(Request.Builder request) {
+        if (request.hasRepairTask() && request.getRepairTask().getAction() != RepairAction.CANCEL)
+            request.getRepairTaskBuilder().setReason("repair" + repairCount++);
+        if (request.hasRepairTasks()) request.getRepairTasksBuilder().setReason("repair" + repairCount++);
         var unused = scheduler.drawElement(cluster.getBrokers()).submit("operator", request.build());
     }
 }

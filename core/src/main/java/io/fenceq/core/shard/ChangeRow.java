@@ -1,0 +1,58 @@
+package io.fenceq.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.ChangeRecord;
+import io.fenceq.store.Mutations;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one step of an operator's change, committed with its effect. A client or gateway that retries a change
+ * cannot withdraw the earlier copy, which may arrive after a later change; that copy finds this row and changes nothing.
+ */
+final class ChangeRow extends Row {
+    private static final int OVERHEAD_BYTES = 400;
+    private static final long RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+
+    private @Nullable ChangeRecord outcome;
+
+    ChangeRow(Shard shard, ByteString key) {
+        super(shard, key);
+    }
+
+    /** Returns null unless an earlier copy has run. */
+    @Nullable
+    ChangeRecord getOutcome() {
+        return outcome;
+    }
+
+    void setOutcome(ChangeRecord.Builder newOutcome) {
+        outcome = newOutcome.build();
+        markChanged();
+    }
+
+    @Override
+    void decode(byte[] value) {
+        outcome = parseValue(ChangeRecord.parser(), value);
+    }
+
+    @Override
+    void encodeChanges(Mutations.Builder mutations) {
+        mutations.put(
+                key.toByteArray(),
+                requireNonNull(outcome).toByteArray(),
+                shard.tenure.getShardTimeMillis() + RETENTION_MILLIS);
+    }
+
+    @Override
+    int estimateBytes() {
+        return OVERHEAD_BYTES;
+    }
+
+    @Override
+    boolean isWorthCaching() {
+        return false;
+    }
+}

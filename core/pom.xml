@@ -10,6 +10,7 @@
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-protocol</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-api</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
+    <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId></dependency>
   </dependencies>

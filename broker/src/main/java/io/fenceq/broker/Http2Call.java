@@ -149,12 +149,9 @@ final class Http2Call {
     }
 
     private ByteBuf encodeMessage(MessageLite message) {
-        byte[] bytes = message.toByteArray();
-        return context.alloc()
-                .directBuffer(GrpcMessageBuffer.PREFIX_BYTES + bytes.length)
-                .writeByte(0)
-                .writeInt(bytes.length)
-                .writeBytes(bytes);
+        int length = message.getSerializedSize();
+        ByteBuf data = context.alloc().directBuffer(GrpcMessageBuffer.PREFIX_BYTES + length);
+        return MessageBuffers.writeMessage(message, data.writeByte(0).writeInt(length));
     }
 
     private void handleWritten(int byteCount) {

@@ -17,7 +17,6 @@ import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,8 +59,8 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
 
     @Override
     public void send(O frame) {
-        byte[] body = frame.toByteArray();
-        requireNonNull(connection).send(Frames.allocateFrame(body.length).writeBytes(body));
+        requireNonNull(connection)
+                .send(MessageBuffers.writeMessage(frame, Frames.allocateFrame(frame.getSerializedSize())));
         // A role sends one frame per link and flush, so waiting for the end of the iteration would save no system call.
         connection.flush();
     }
@@ -89,7 +88,7 @@ final class PeerLink<I, O extends MessageLite> implements Link<O>, ConnectionLis
         if (receiver == null) return;
         I frame;
         try {
-            frame = parser.parseFrom(ByteBufUtil.getBytes(body));
+            frame = MessageBuffers.parseMessage(parser, body);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("malformed frame from another broker", e);
         }

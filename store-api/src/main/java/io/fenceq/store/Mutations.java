@@ -63,9 +63,14 @@ public final class Mutations {
 
         @Override
         public void put(byte[] key, byte[] value, long expiresAtMillis) {
+            put(key, value, value.length, expiresAtMillis);
+        }
+
+        /** Puts a copy of the first {@code length} bytes of {@code value}. */
+        public void put(byte[] key, byte[] value, int length, long expiresAtMillis) {
             boolean isExpiring = expiresAtMillis != NEVER_EXPIRES;
-            writeHeader(isExpiring ? EXPIRING_PUT : PUT, key, Integer.BYTES + value.length + Long.BYTES);
-            output.putInt(value.length).put(value);
+            writeHeader(isExpiring ? EXPIRING_PUT : PUT, key, Integer.BYTES + length + Long.BYTES);
+            output.putInt(length).put(value, 0, length);
             if (isExpiring) output.putLong(expiresAtMillis);
         }
 

@@ -143,7 +143,9 @@ final class ClientStream implements LinkListener<ClientFrame> {
     }
 
     private void sendResponse(long id, Response response) {
-        Response identified = response.toBuilder().setId(id).build();
+        Response identified = response.getId() == id
+                ? response
+                : response.toBuilder().setId(id).build();
         append(identified.getSerializedSize()).addResponses(identified);
     }
 }

@@ -12,6 +12,8 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.Member;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,12 +28,12 @@ final class OwnerLink implements LinkListener<OwnerFrame> {
     private static final int IDLE_CHECKS_BEFORE_PING = 100;
 
     final long incarnation;
-    final Map<Long, OutstandingPull> pullsById = new LinkedHashMap<>();
+    final Long2ObjectMap<OutstandingPull> pullsById = new Long2ObjectLinkedOpenHashMap<>();
     final Map<Long, PollSession> pollsByProbeId = new LinkedHashMap<>();
 
     private final Router router;
     private final FrameWriter<GatewayFrame, GatewayFrame.Builder> writer;
-    private final Map<Long, Router.Step> stepsById = new LinkedHashMap<>();
+    private final Long2ObjectMap<Router.Step> stepsById = new Long2ObjectLinkedOpenHashMap<>();
     private final EnqueueThrottle throttle = new EnqueueThrottle();
     private final Response refusal;
     private int silentCheckCount;

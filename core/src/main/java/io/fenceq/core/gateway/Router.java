@@ -13,10 +13,11 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.store.Member;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ final class Router {
     final LinkFailures failures = new LinkFailures(this);
 
     private final PeerConnector peers;
-    private final Map<Long, OwnerLink> linksByIncarnation = new LinkedHashMap<>();
+    private final Long2ObjectMap<OwnerLink> linksByIncarnation = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Long, Long> reconnectNanosByIncarnation = new HashMap<>();
     private final long[] highestTenureByShard;
     private final Timers.Timer retryTimer;

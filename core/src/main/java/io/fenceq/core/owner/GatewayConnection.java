@@ -13,16 +13,16 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
-import java.util.Map;
 
 /** The owner's end of one gateway's link. */
 final class GatewayConnection implements LinkListener<GatewayFrame> {
     private final Owner owner;
     private final FrameWriter<OwnerFrame, OwnerFrame.Builder> writer;
-    private final Map<Long, Subscriber> subscribersByPoolId = new LinkedHashMap<>();
-    private final Map<Long, PendingPull> pullsById = new LinkedHashMap<>();
+    private final Long2ObjectMap<Subscriber> subscribersByPoolId = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<PendingPull> pullsById = new Long2ObjectLinkedOpenHashMap<>();
     private List<Long> unreachablePeers = List.of();
     private long gatewayId;
     private long incarnation;

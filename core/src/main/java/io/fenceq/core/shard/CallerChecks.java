@@ -12,7 +12,7 @@ final class CallerChecks {
     static boolean checkReceipt(RequestOperation operation, TaskRow task) {
         if (!operation.request.hasCaller()
                 || !task.exists()
-                || TaskRow.isRetired(task.record)
+                || task.isRetired()
                 || canReach(operation, operation.shard.getPartition(task))) {
             return true;
         }

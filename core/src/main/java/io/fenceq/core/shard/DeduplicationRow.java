@@ -25,8 +25,8 @@ final class DeduplicationRow extends Row {
 
     void openWindow(TaskRow task, long windowMillis) {
         record = DeduplicationRecord.newBuilder()
-                .setTaskId(task.record.getTaskId())
-                .setTaskKey(task.record.getTaskKey())
+                .setTaskId(task.record.taskId)
+                .setTaskKey(task.record.taskKey)
                 .setShardDeadlineMillis(shard.tenure.getShardTimeMillis() + windowMillis)
                 .setWallDeadlineMillis(shard.context.getWallMillis() + windowMillis)
                 .build();

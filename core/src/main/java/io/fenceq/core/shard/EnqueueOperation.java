@@ -93,7 +93,7 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             long expectedDigest = item.contentDigest;
             if (item.task.exists()) {
-                expectedDigest = item.task.record.getContentDigest();
+                expectedDigest = item.task.record.contentDigest;
             } else {
                 hasNewTask = true;
                 if (items.size() > 1) {
@@ -119,7 +119,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private EnqueueTaskResponse enqueue(Item item) {
         DeduplicationRow deduplication = item.deduplication;
-        boolean isApplied = item.task.exists() && isOwnEffect(item.task.record.getEnqueueCallId(), item.callId);
+        boolean isApplied = item.task.exists() && isOwnEffect(item.task.record.enqueueCallId, item.callId);
         if (!isApplied && deduplication != null && deduplication.isWindowOpen()) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
             return EnqueueTaskResponse.newBuilder()
@@ -141,7 +141,7 @@ final class EnqueueOperation extends RequestOperation {
             }
         }
         return EnqueueTaskResponse.newBuilder()
-                .setTaskId(item.task.record.getTaskId())
+                .setTaskId(item.task.record.taskId)
                 .setPartition(item.partition.getIndex())
                 .setDuplicate(isDuplicate)
                 .setState(item.task.getState())

@@ -71,7 +71,7 @@ final class KeyRow extends Row {
     }
 
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
-        task.record.setIsSuccessor(isSuccessor);
+        task.record.isSuccessor = isSuccessor;
         record.setSuccessorCount(record.getSuccessorCount() + (isSuccessor ? 1 : -1));
         successorVersion++;
         markChanged();
@@ -94,7 +94,7 @@ final class KeyRow extends Row {
                     : storedSuccessorLimit;
             record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(limit));
         }
-        if (exists()) mutations.put(key.toByteArray(), record.build().toByteArray(), Mutations.NEVER_EXPIRES);
+        if (exists()) shard.resources.rowEncoder.putRow(mutations, key.toByteArray(), record.build()::writeTo);
         else if (isStored) mutations.delete(key.toByteArray());
         isStored = exists();
     }

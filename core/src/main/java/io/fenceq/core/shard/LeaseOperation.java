@@ -33,7 +33,7 @@ final class LeaseOperation extends Operation {
             readBody();
             return;
         }
-        if (task.getState() != TaskState.READY || task.record.getTaskId() != pointer.getTaskId()) {
+        if (task.getState() != TaskState.READY || task.record.taskId != pointer.getTaskId()) {
             onAborted();
         } else if (grant.isWithdrawn() || partition.getSettings().getPaused()) {
             partition.addReadyTask(task.getPointer());
@@ -84,13 +84,13 @@ final class LeaseOperation extends Operation {
                 .setShard(shard.getId())
                 .setTenureEpoch(shard.tenure.getTenureEpoch())
                 .setWaitedNanos(waitedNanos)
-                .setTask(TaskViews.createLeasedTask(task, task.record.getLeaseMillis()))
+                .setTask(TaskViews.createLeasedTask(task, task.record.leaseMillis))
                 .build();
         shard.tenure.afterCommit(new Tenure.CommitCallback() {
             @Override
             public void onCommitted() {
                 // The body row is confirmed, and most attempts never need it again.
-                boolean isSameTask = task.record.getTaskId() == pointer.getTaskId();
+                boolean isSameTask = task.record.taskId == pointer.getTaskId();
                 if (isSameTask && task.getState() == TaskState.LEASED) task.body = null;
                 shard.context.metrics.recordLatency(Latency.DISPATCH, partition.getReadyNanos(pointer));
                 grant.onHandOut(handOut, pointer.getBodyBytes());

@@ -73,7 +73,10 @@ abstract class Operation {
     /** Requires a task of the successor index of {@code predecessor}'s ordering key. */
     final void requireSuccessor(TaskPointer pointer, TaskRow predecessor) {
         if (shard.rows.canAddTask(pointer))
-            shard.rows.addTask(pointer.getTaskRow(), RecordCopies.restoreSuccessorRecord(pointer, predecessor.record));
+            shard.rows.addTask(
+                    pointer.getTaskRow(),
+                    RecordCopies.restoreSuccessorRecord(
+                            pointer, predecessor.record.orderingKey, predecessor.record.keyRow));
         requireTask(pointer.getTaskRow());
     }
 

@@ -62,8 +62,7 @@ final class OrderingKeyOperation extends RequestOperation {
                 .setSuccessorCount(key.record.getSuccessorCount());
         if (current != null) result.setCurrentTask(TaskViews.createStatus(current));
         for (TaskRow successor : successors) {
-            boolean isStillListed = successor.record.getIsSuccessor()
-                    && successor.record.getKeyRow().equals(key.key);
+            boolean isStillListed = successor.record.isSuccessor && successor.record.keyRow.equals(key.key);
             if (isStillListed) result.addSuccessors(TaskViews.createStatus(successor));
         }
         result.setNextPageToken(getNextPageToken(page));

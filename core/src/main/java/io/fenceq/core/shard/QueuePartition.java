@@ -271,7 +271,7 @@ public final class QueuePartition extends Row {
         updateMinReadyTaskId();
         record.setMinReadyTaskId(minReadyTaskId);
         for (long count : taskCounts) record.addTaskCounts(count);
-        mutations.put(recordKey, record.build().toByteArray(), Mutations.NEVER_EXPIRES);
+        shard.resources.rowEncoder.putRow(mutations, recordKey, record.build()::writeTo);
     }
 
     @Override

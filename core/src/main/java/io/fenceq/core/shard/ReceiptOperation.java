@@ -38,16 +38,16 @@ final class ReceiptOperation extends RequestOperation {
         }
         TaskRow task = requireTask(receipt.taskRow());
         if (isWaiting() || !CallerChecks.checkReceipt(this, task)) return;
-        Outcome outcome = task.record.getOutcome();
+        Outcome outcome = task.record.outcome;
         if (!task.exists()) {
             failAfterCommit(ErrorCode.TASK_NOT_FOUND, "receipt names no known task: taskId=" + receipt.taskId());
-        } else if (task.record.getTaskId() != receipt.taskId() || task.record.getAttempt() != receipt.attempt()) {
-            rejectStale(ErrorCode.STALE_ATTEMPT, "is superseded by attempt=" + task.record.getAttempt());
+        } else if (task.record.taskId != receipt.taskId() || task.record.attempt != receipt.attempt()) {
+            rejectStale(ErrorCode.STALE_ATTEMPT, "is superseded by attempt=" + task.record.attempt);
         } else if (outcome == getRequestedOutcome() && outcome != Outcome.OPEN) {
-            replyWithOutcome(!isOwnEffect(task.record.getCompletionCallId(), request.getCallIds(0)));
+            replyWithOutcome(!isOwnEffect(task.record.completionCallId, request.getCallIds(0)));
         } else if (outcome != Outcome.OPEN) {
             rejectStale(ErrorCode.STALE_ATTEMPT, "has ended; the task is " + task.getState());
-        } else if (task.record.getLeaseSecret() != receipt.secret()) {
+        } else if (task.record.leaseSecret != receipt.secret()) {
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
         } else if (clientRequest.hasExtendLease()) {
             extendLease(task, clientRequest.getExtendLease());
@@ -94,7 +94,7 @@ final class ReceiptOperation extends RequestOperation {
     private void extendLease(TaskRow task, ExtendLeaseRequest extension) {
         if (extension.getReturnTask()) task.requireBody(this);
         if (isWaiting()) return;
-        long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.getLeaseMillis();
+        long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
         shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.formatReceipt())

@@ -3,7 +3,6 @@ package io.fenceq.core.shard;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
-import io.fenceq.core.proto.TaskRecordOrBuilder;
 import io.fenceq.protocol.v1.TaskState;
 
 /**
@@ -24,13 +23,13 @@ public final class RecordCopies {
         return parseCopy(pointer).setState(TaskState.READY).build();
     }
 
-    /** Returns the record of a successor, from a pointer that has a copy and any record of the same ordering key. */
-    public static TaskRecord restoreSuccessorRecord(TaskPointer pointer, TaskRecordOrBuilder predecessor) {
+    /** Returns the record of a successor, from a pointer that has a copy and its ordering key. */
+    public static TaskRecord restoreSuccessorRecord(TaskPointer pointer, String orderingKey, ByteString keyRow) {
         return parseCopy(pointer)
                 .setState(TaskState.WAITING)
                 .setIsSuccessor(true)
-                .setOrderingKey(predecessor.getOrderingKey())
-                .setKeyRow(predecessor.getKeyRow())
+                .setOrderingKey(orderingKey)
+                .setKeyRow(keyRow)
                 .build();
     }
 
@@ -38,16 +37,14 @@ public final class RecordCopies {
         return !pointer.getRecord().isEmpty();
     }
 
-    static boolean isCopyable(TaskRecordOrBuilder record) {
-        return record.getHistoryCount() == 0;
+    static boolean isCopyable(MutableTaskRecord record) {
+        return record.history.isEmpty();
     }
 
     /** Returns the copy for a ready task or a successor, which is empty if the task gets none. */
-    static ByteString createCopy(TaskRecord.Builder record) {
+    static ByteString createCopy(MutableTaskRecord record, RowEncoder encoder) {
         if (!isCopyable(record)) return ByteString.EMPTY;
-        TaskRecord.Builder copy = record.clone().clearTaskId().clearBodyBytes().clearState();
-        if (record.getIsSuccessor()) copy.clearIsSuccessor().clearOrderingKey().clearKeyRow();
-        ByteString bytes = copy.build().toByteString();
+        ByteString bytes = encoder.toByteString(record::writeCopyTo);
         return bytes.size() <= MAX_COPY_BYTES ? bytes : ByteString.EMPTY;
     }
 

@@ -34,7 +34,7 @@ final class RepairOperation extends TaskKeyOperation {
         if (conflict != null) {
             failAfterCommit(
                     ErrorCode.TASK_STATE_CONFLICT,
-                    "taskKey=" + taskKey + " is " + task.getState() + " with taskId=" + task.record.getTaskId() + "; "
+                    "taskKey=" + taskKey + " is " + task.getState() + " with taskId=" + task.record.taskId + "; "
                             + conflict);
             return;
         }
@@ -56,25 +56,25 @@ final class RepairOperation extends TaskKeyOperation {
 
     private @Nullable String findConflict(TaskRow task) {
         TaskState state = task.getState();
-        if (repair.hasExpectedTaskId() && repair.getExpectedTaskId() != task.record.getTaskId()) {
+        if (repair.hasExpectedTaskId() && repair.getExpectedTaskId() != task.record.taskId) {
             return "expectedTaskId=" + repair.getExpectedTaskId();
         }
         if (repair.hasExpectedState() && repair.getExpectedState() != state) {
             return "expectedState=" + repair.getExpectedState();
         }
         if (repair.hasOrderingKey()
-                && !TaskRow.isRetired(task.record)
-                && !repair.getOrderingKey().equals(task.record.getOrderingKey())) {
+                && !task.isRetired()
+                && !repair.getOrderingKey().equals(task.record.orderingKey)) {
             return "it does not have orderingKey=" + repair.getOrderingKey();
         }
         return switch (repair.getAction()) {
             case RETRY ->
-                state == TaskState.BLOCKED || (state == TaskState.DELAYED && task.record.getAttempt() > 0)
+                state == TaskState.BLOCKED || (state == TaskState.DELAYED && task.record.attempt > 0)
                         ? null
                         : "only a task that is blocked or awaits a retry can be retried";
             case REDRIVE -> state == TaskState.DEAD_LETTERED ? null : "only a dead-lettered task can be redriven";
             default ->
-                (state == TaskState.LEASED && !repair.getAllowLeased()) || TaskRow.isRetired(task.record)
+                (state == TaskState.LEASED && !repair.getAllowLeased()) || task.isRetired()
                         ? "a leased, completed or cancelled task cannot be cancelled"
                         : null;
         };
@@ -92,12 +92,12 @@ final class RepairOperation extends TaskKeyOperation {
     }
 
     private boolean cancelSuccessors(TaskRow task) {
-        KeyRow key = requireKey(task.record.getKeyRow());
+        KeyRow key = requireKey(task.record.keyRow);
         if (isWaiting()) return false;
         if (scannedSuccessorVersion != key.getSuccessorVersion()) forgetScan();
         scannedSuccessorVersion = key.getSuccessorVersion();
         ReadResult.Rows page = requireScan(
-                RowKeys.forSuccessor(key.key, task.record.getTaskId() + 1),
+                RowKeys.forSuccessor(key.key, task.record.taskId + 1),
                 RowKeys.forSuccessor(key.key, Long.MAX_VALUE),
                 MAX_CANCELLED_SUCCESSORS + 1);
         if (page == null) return false;

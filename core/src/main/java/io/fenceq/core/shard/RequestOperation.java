@@ -42,7 +42,9 @@ abstract class RequestOperation extends Operation {
     }
 
     final void replyAfterCommit(Response.Builder response) {
-        replyAfterCommit(ShardResponse.newBuilder().setResponse(response));
+        // The ID saves the gateway from rebuilding the response.
+        replyAfterCommit(ShardResponse.newBuilder()
+                .setResponse(response.setId(request.getRequest().getId())));
     }
 
     final void failAfterCommit(ErrorCode code, String detail) {

@@ -120,7 +120,7 @@ public final class RestoredRows {
     /** The fencing token is (taskId, attempt). Without its session, no worker can claim a lease before it expires. */
     private byte[] raiseAttempt(byte[] value) {
         TaskRecord task = Row.parseValue(TaskRecord.parser(), value);
-        if (TaskRow.isRetired(task)) return value;
+        if (TaskRow.isRetired(task.getState())) return value;
         int attempt = Math.toIntExact(raiseCounter("attempt", task.getAttempt(), elapsedMillis / 1000));
         return task.toBuilder()
                 .setAttempt(attempt)

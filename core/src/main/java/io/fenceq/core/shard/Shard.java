@@ -13,12 +13,12 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ public final class Shard {
     final TaskDeadlines deadlines;
     final TaskLifecycle lifecycle;
 
-    private final Map<Long, QueuePartition> partitionsByQueueId = new LinkedHashMap<>();
+    private final Long2ObjectMap<QueuePartition> partitionsByQueueId = new Long2ObjectLinkedOpenHashMap<>();
     // Oldest first. Enqueues are decided in arrival order, so they also wait for each other's reads.
     private final Set<Operation> waitingOperations = new LinkedHashSet<>();
     private final ArrayDeque<EnqueueOperation> waitingEnqueues = new ArrayDeque<>();
@@ -130,21 +130,21 @@ public final class Shard {
 
     @Nullable
     QueuePartition findPartition(long queueId) {
-        return partitionsByQueueId.get(spreadBits(queueId));
+        return partitionsByQueueId.get(queueId);
     }
 
     /** Returns the partition of an unfinished or dead-lettered task. */
     QueuePartition getPartition(TaskRow task) {
-        return requireNonNull(findPartition(task.record.getQueueId()));
+        return requireNonNull(findPartition(task.record.queueId));
     }
 
     void addPartition(QueuePartition partition) {
-        partitionsByQueueId.put(spreadBits(partition.getQueueId()), partition);
+        partitionsByQueueId.put(partition.getQueueId(), partition);
         if (isLoaded) listener.onPartitionAdded(partition);
     }
 
     void removePartition(QueuePartition partition) {
-        partitionsByQueueId.remove(spreadBits(partition.getQueueId()));
+        partitionsByQueueId.remove(partition.getQueueId());
         partition.onEvicted();
         if (isLoaded) listener.onPartitionRemoved(partition);
     }
@@ -156,11 +156,6 @@ public final class Shard {
     void resume(Operation operation) {
         if (operation instanceof EnqueueOperation) runEnqueues();
         else if (runOperation(operation)) waitingOperations.remove(operation);
-    }
-
-    /** A bijection. The queue IDs of one shard tend to differ by multiples of the shard count, and would share a bucket. */
-    private static long spreadBits(long queueId) {
-        return queueId * 0x9e3779b97f4a7c15L;
     }
 
     private boolean runOperation(Operation operation) {

@@ -8,6 +8,7 @@ public final class ShardResources {
     final Context context;
     final StorePipelines pipelines;
     final RowKeys rowKeys = new RowKeys();
+    final RowEncoder rowEncoder = new RowEncoder();
     final CacheBudget cacheBudget;
     final PagedIndex.Budget readyBudget;
     final PagedIndex.Budget successorBudget;

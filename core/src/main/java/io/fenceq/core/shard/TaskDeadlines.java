@@ -23,8 +23,8 @@ final class TaskDeadlines {
     private final PagedIndex delayedTasks;
     // Pinned. A task is removed before its deadline changes.
     private final TreeSet<TaskRow> leases = new TreeSet<>((a, b) -> {
-        int order = Long.compare(a.record.getDeadlineMillis(), b.record.getDeadlineMillis());
-        return order != 0 ? order : Long.compare(a.record.getTaskId(), b.record.getTaskId());
+        int order = Long.compare(a.record.deadlineMillis, b.record.deadlineMillis);
+        return order != 0 ? order : Long.compare(a.record.taskId, b.record.taskId);
     });
     private int pendingExpirationCount;
 
@@ -57,7 +57,7 @@ final class TaskDeadlines {
         if (!leases.add(task)) return;
         shard.rows.pin(task);
         shard.resources.leaseCount++;
-        wakeBy(task.record.getDeadlineMillis());
+        wakeBy(task.record.deadlineMillis);
     }
 
     void removeLease(TaskRow task) {
@@ -69,7 +69,7 @@ final class TaskDeadlines {
     /** Returns whether the task is among the next to become due. */
     boolean addDelayedTask(TaskRow task) {
         boolean isInWindow = delayedTasks.add(task.getTimerPointer());
-        wakeBy(task.record.getDeadlineMillis());
+        wakeBy(task.record.deadlineMillis);
         return isInWindow;
     }
 
@@ -79,7 +79,7 @@ final class TaskDeadlines {
 
     void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
         for (TaskRow task : leases) {
-            if (sessionIds.contains(task.record.getSessionId()) || gateways.contains(task.gatewayId)) {
+            if (sessionIds.contains(task.record.sessionId) || gateways.contains(task.gatewayId)) {
                 sendLeaseNotice(task);
             }
         }
@@ -88,15 +88,15 @@ final class TaskDeadlines {
     void sendLeaseNotice(TaskRow task) {
         QueuePartition partition = shard.getPartition(task);
         SessionNotice notice = SessionNotice.newBuilder()
-                .setSessionId(task.record.getSessionId())
+                .setSessionId(task.record.sessionId)
                 .setShard(shard.getId())
                 .setTenureEpoch(shard.tenure.getTenureEpoch())
                 .setNotice(LeaseNotice.newBuilder()
                         .setQueue(partition.getQueueName())
                         .setQueueId(partition.getQueueId())
                         .setPartition(partition.getIndex())
-                        .setTaskId(task.record.getTaskId())
-                        .setAttempt(task.record.getAttempt())
+                        .setTaskId(task.record.taskId)
+                        .setAttempt(task.record.attempt)
                         .setReceipt(task.formatReceipt()))
                 .build();
         shard.tenure.afterCommit(() -> shard.listener.onLeaseNotice(partition, notice));
@@ -111,7 +111,7 @@ final class TaskDeadlines {
         int remainingCount = MAX_PENDING_EXPIRATIONS - pendingExpirationCount;
         for (; remainingCount > 0 && !leases.isEmpty(); remainingCount--) {
             TaskRow task = leases.first();
-            if (task.record.getDeadlineMillis() > nowMillis) break;
+            if (task.record.deadlineMillis > nowMillis) break;
             shard.execute(new Expiration(task.key));
             // An expiration that waits for a read has pinned the task; it must not be started twice.
             if (task.getState() == TaskState.LEASED) removeLease(task);
@@ -124,7 +124,7 @@ final class TaskDeadlines {
         }
         if (delayedTasks.needsPage()) delayedTasks.loadPage(() -> deadlineTimer.scheduleWithin(0));
         if (pendingExpirationCount == MAX_PENDING_EXPIRATIONS) return;
-        if (!leases.isEmpty()) wakeBy(leases.first().record.getDeadlineMillis());
+        if (!leases.isEmpty()) wakeBy(leases.first().record.deadlineMillis);
         TaskPointer next = delayedTasks.peekFirst();
         if (next != null) wakeBy(next.getDueMillis());
     }
@@ -154,7 +154,7 @@ final class TaskDeadlines {
         @Override
         void run() {
             TaskRow task = requireTask(taskRow);
-            if (!isWaiting() && task.record.getDeadlineMillis() <= shard.tenure.getShardTimeMillis()) {
+            if (!isWaiting() && task.record.deadlineMillis <= shard.tenure.getShardTimeMillis()) {
                 if (task.getState() == TaskState.LEASED) shard.lifecycle.expireLease(this, task);
                 else if (task.getState() == TaskState.DELAYED) shard.lifecycle.endDelay(this, task);
             }

@@ -9,7 +9,6 @@ import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskPointer;
-import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskRecord.Outcome;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.FailTaskRequest;
@@ -17,6 +16,7 @@ import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,17 +51,17 @@ final class TaskLifecycle {
         TaskBody.Builder body = TaskBody.newBuilder().setPayload(request.getPayload());
         if (request.getHeadersCount() > 0) body.putAllHeaders(request.getHeadersMap());
         task.body = body.build();
-        task.record
-                .clear()
-                .setQueueId(partition.getQueueId())
-                .setTaskKey(request.getTaskKey())
-                .setContentDigest(contentDigest)
-                .setEnqueueCallId(callId)
-                .setKeyRow(keyRow)
-                .setBodyBytes(task.body.getSerializedSize())
-                .setEnqueuedAt(shard.context.getWallMillis())
-                .setRunAt(request.getRunAt());
-        if (request.hasOrderingKey()) task.record.setOrderingKey(request.getOrderingKey());
+        if (task.getState() != TaskState.TASK_STATE_UNSPECIFIED) task.record = new MutableTaskRecord();
+        MutableTaskRecord record = task.record;
+        record.queueId = partition.getQueueId();
+        record.taskKey = request.getTaskKey();
+        record.orderingKey = request.getOrderingKey();
+        record.keyRow = keyRow;
+        record.contentDigest = contentDigest;
+        record.enqueueCallId = callId;
+        record.bodyBytes = task.body.getSerializedSize();
+        record.enqueuedAt = shard.context.getWallMillis();
+        record.runAt = request.getRunAt();
         append(task, toDeadline(request.getDelayMillis()));
         shard.context.metrics.increment(Counter.ENQUEUED_TASKS);
     }
@@ -71,12 +71,11 @@ final class TaskLifecycle {
         long leaseMillis = pull.getLeaseMillis() > 0
                 ? pull.getLeaseMillis()
                 : getSettings(task).getLeaseMillis();
-        task.record
-                .setAttempt(task.record.getAttempt() + 1)
-                .setOutcome(Outcome.OPEN)
-                .setLeaseSecret(shard.context.random.nextLong())
-                .setSessionId(pull.getSessionId())
-                .setLeaseMillis(leaseMillis);
+        task.record.attempt++;
+        task.record.outcome = Outcome.OPEN;
+        task.record.leaseSecret = shard.context.random.nextLong();
+        task.record.sessionId = pull.getSessionId();
+        task.record.leaseMillis = leaseMillis;
         addEvent(task, TaskEvent.newBuilder().setType(TaskEvent.Type.LEASED).setActor(pull.getWorkerId()));
         extendLease(task, leaseMillis);
         shard.context.metrics.increment(Counter.LEASED_TASKS);
@@ -89,7 +88,8 @@ final class TaskLifecycle {
 
     void completeAttempt(Operation operation, TaskRow task, int callId) {
         if (!requireKeyRelease(operation, task)) return;
-        task.record.setOutcome(Outcome.COMPLETED).setCompletionCallId(callId);
+        task.record.outcome = Outcome.COMPLETED;
+        task.record.completionCallId = callId;
         addEvent(task, TaskEvent.Type.COMPLETED, "");
         retire(task, TaskState.COMPLETED);
         shard.tenure.recordCompletion();
@@ -99,7 +99,7 @@ final class TaskLifecycle {
     void failAttempt(Operation operation, TaskRow task, FailTaskRequest request) {
         boolean isFinal = request.getPermanent() || isLastAttempt(task);
         if (!requireFailure(operation, task, isFinal)) return;
-        task.record.setOutcome(Outcome.FAILED);
+        task.record.outcome = Outcome.FAILED;
         addEvent(task, TaskEvent.Type.FAILED, request.getError());
         long delayMillis = request.hasRetryDelayMillis() ? request.getRetryDelayMillis() : drawBackoffMillis(task);
         recordFailure(task, isFinal, delayMillis);
@@ -108,7 +108,7 @@ final class TaskLifecycle {
 
     void releaseAttempt(Operation operation, TaskRow task, long delayMillis) {
         if (!requireKey(operation, task)) return;
-        task.record.setOutcome(Outcome.RELEASED);
+        task.record.outcome = Outcome.RELEASED;
         addEvent(task, TaskEvent.Type.RELEASED, "");
         makeRunnable(task, toDeadline(delayMillis));
     }
@@ -117,7 +117,7 @@ final class TaskLifecycle {
     void expireLease(Operation operation, TaskRow task) {
         boolean isFinal = isLastAttempt(task);
         if (!requireFailure(operation, task, isFinal)) return;
-        if (isFinal) task.record.setOutcome(Outcome.CLOSED);
+        if (isFinal) task.record.outcome = Outcome.CLOSED;
         addEvent(task, TaskEvent.Type.EXPIRED, "");
         recordFailure(task, isFinal, 0);
         shard.context.metrics.increment(Counter.EXPIRED_LEASES);
@@ -129,14 +129,14 @@ final class TaskLifecycle {
 
     void retryTask(Operation operation, TaskRow task, String reason, String actor) {
         if (!requireKey(operation, task)) return;
-        task.record.clearFailureCount();
+        task.record.failureCount = 0;
         addEvent(task, createEvent(TaskEvent.Type.RETRIED, reason).setActor(actor));
         makeRunnable(task, 0);
     }
 
     /** The caller has called {@link #requireKeyRelease}, or has already cancelled every successor. */
     void cancelTask(TaskRow task, String reason, String actor) {
-        if (task.record.getOutcome() == Outcome.OPEN) task.record.setOutcome(Outcome.CLOSED);
+        if (task.record.outcome == Outcome.OPEN) task.record.outcome = Outcome.CLOSED;
         addEvent(task, createEvent(TaskEvent.Type.CANCELLED, reason).setActor(actor));
         retire(task, TaskState.CANCELLED);
     }
@@ -144,7 +144,8 @@ final class TaskLifecycle {
     void redriveTask(Operation operation, TaskRow task, String reason, String actor) {
         task.requireBody(operation);
         if (!requireKey(operation, task)) return;
-        task.record.clearFailureCount().setOutcome(Outcome.CLOSED);
+        task.record.failureCount = 0;
+        task.record.outcome = Outcome.CLOSED;
         addEvent(task, createEvent(TaskEvent.Type.REDRIVEN, reason).setActor(actor));
         append(task, 0);
     }
@@ -155,7 +156,7 @@ final class TaskLifecycle {
         key.record.setIsPaused(isPaused);
         key.markChanged();
         if (current != null && current.getState() == (isPaused ? TaskState.READY : TaskState.WAITING)) {
-            makeRunnable(current, current.record.getDeadlineMillis());
+            makeRunnable(current, current.record.deadlineMillis);
         }
     }
 
@@ -166,7 +167,7 @@ final class TaskLifecycle {
         if (key == null || !isCurrent(key, task) || key.record.getSuccessorCount() == 0) return true;
         TaskPointer successor = key.getSuccessors().peekFirst();
         if (successor == null) {
-            checkState(!key.getSuccessors().isComplete(), "missing successors of taskId=%s", task.record.getTaskId());
+            checkState(!key.getSuccessors().isComplete(), "missing successors of taskId=%s", task.record.taskId);
             operation.beginWait();
             key.loadSuccessors(operation::endWait);
         } else {
@@ -187,7 +188,7 @@ final class TaskLifecycle {
     }
 
     private boolean requireKey(Operation operation, TaskRow task) {
-        if (task.hasOrderingKey()) operation.requireKey(task.record.getKeyRow());
+        if (task.hasOrderingKey()) operation.requireKey(task.record.keyRow);
         return !operation.isWaiting();
     }
 
@@ -199,10 +200,10 @@ final class TaskLifecycle {
 
     /** Gives the task the next ID, and puts it last in its key's order. */
     private void append(TaskRow task, long dueMillis) {
-        task.record.setTaskId(shard.tenure.allocateTaskId());
+        task.record.taskId = shard.tenure.allocateTaskId();
         task.isDueSoon = true;
-        shard.tenure.requestCommit(task.record.getBodyBytes());
-        shard.getPartition(task).advanceReadWatermark(task.record.getTaskId());
+        shard.tenure.requestCommit(task.record.bodyBytes);
+        shard.getPartition(task).advanceReadWatermark(task.record.taskId);
         KeyRow key = findKey(task);
         if (key != null && key.hasCurrentTask()) {
             setState(task, TaskState.WAITING, dueMillis);
@@ -217,7 +218,7 @@ final class TaskLifecycle {
     private void makeRunnable(TaskRow task, long dueMillis) {
         KeyRow key = findKey(task);
         long runAtDueMillis =
-                task.record.getRunAt() == 0 ? 0 : toDeadline(task.record.getRunAt() - shard.context.getWallMillis());
+                task.record.runAt == 0 ? 0 : toDeadline(task.record.runAt - shard.context.getWallMillis());
         long deadlineMillis = Math.max(dueMillis, runAtDueMillis);
         long nowMillis = shard.tenure.getShardTimeMillis();
         if (key != null && key.record.getIsPaused()) setState(task, TaskState.WAITING, dueMillis);
@@ -226,13 +227,13 @@ final class TaskLifecycle {
     }
 
     private void recordFailure(TaskRow task, boolean isFinal, long retryDelayMillis) {
-        task.record.setFailureCount(task.record.getFailureCount() + 1);
+        task.record.failureCount++;
         if (!isFinal) {
-            shard.getPartition(task).recordRetriedFailure(task.record.getFailureCount());
+            shard.getPartition(task).recordRetriedFailure(task.record.failureCount);
             makeRunnable(task, toDeadline(retryDelayMillis));
         } else if (getSettings(task).getDeadLetter()) {
             addEvent(task, TaskEvent.Type.DEAD_LETTERED, "");
-            shard.tenure.requestCommit(task.record.getBodyBytes());
+            shard.tenure.requestCommit(task.record.bodyBytes);
             releaseKey(task);
             setState(task, TaskState.DEAD_LETTERED, 0);
         } else {
@@ -252,24 +253,13 @@ final class TaskLifecycle {
                         ? Mutations.NEVER_EXPIRES
                         : toDeadline(retentionMillis));
         task.body = null;
-        task.record
-                .clearQueueId()
-                .clearTaskKey()
-                .clearOrderingKey()
-                .clearKeyRow()
-                .clearBodyBytes()
-                .clearEnqueuedAt()
-                .clearRunAt()
-                .clearSkippedAttemptCount()
-                .clearLeaseSecret()
-                .clearSessionId()
-                .clearLeaseMillis();
+        task.record.clearUnfinishedFields();
     }
 
     private void releaseKey(TaskRow task) {
         KeyRow key = findKey(task);
         if (key == null) return;
-        if (task.record.getIsSuccessor()) {
+        if (task.record.isSuccessor) {
             key.removeSuccessor(task);
         } else if (isCurrent(key, task) && key.record.getSuccessorCount() == 0) {
             key.record.clearCurrentTaskRow().clearCurrentTaskId();
@@ -281,7 +271,7 @@ final class TaskLifecycle {
             key.removeSuccessor(successor);
             setCurrent(key, successor);
             successor.isDueSoon = true;
-            makeRunnable(successor, successor.record.getDeadlineMillis());
+            makeRunnable(successor, successor.record.deadlineMillis);
         }
     }
 
@@ -296,7 +286,8 @@ final class TaskLifecycle {
             case LEASED -> shard.deadlines.removeLease(task);
             default -> {}
         }
-        task.record.setState(state).setDeadlineMillis(deadlineMillis);
+        task.record.state = state;
+        task.record.deadlineMillis = deadlineMillis;
         switch (state) {
             case READY -> task.isDueSoon = partition.addReadyTask(task.getPointer());
             case DELAYED -> task.isDueSoon = shard.deadlines.addDelayedTask(task);
@@ -307,16 +298,16 @@ final class TaskLifecycle {
     }
 
     private static void setCurrent(KeyRow key, TaskRow task) {
-        key.record.setCurrentTaskRow(task.key).setCurrentTaskId(task.record.getTaskId());
+        key.record.setCurrentTaskRow(task.key).setCurrentTaskId(task.record.taskId);
         key.markChanged();
     }
 
     private static boolean isCurrent(KeyRow key, TaskRow task) {
-        return key.record.getCurrentTaskId() == task.record.getTaskId();
+        return key.record.getCurrentTaskId() == task.record.taskId;
     }
 
     private @Nullable KeyRow findKey(TaskRow task) {
-        return task.hasOrderingKey() ? shard.rows.getLoadedRow(task.record.getKeyRow(), KeyRow.class) : null;
+        return task.hasOrderingKey() ? shard.rows.getLoadedRow(task.record.keyRow, KeyRow.class) : null;
     }
 
     private QueueSettings getSettings(TaskRow task) {
@@ -325,13 +316,13 @@ final class TaskLifecycle {
 
     private boolean isLastAttempt(TaskRow task) {
         int maxAttempts = getSettings(task).getMaxAttempts();
-        return maxAttempts > 0 && task.record.getFailureCount() + 1 >= maxAttempts;
+        return maxAttempts > 0 && task.record.failureCount + 1 >= maxAttempts;
     }
 
     /** Returns between half of the exponential backoff and all of it. */
     private long drawBackoffMillis(TaskRow task) {
         QueueSettings settings = getSettings(task);
-        int doublings = Math.min(task.record.getFailureCount(), MAX_BACKOFF_DOUBLINGS);
+        int doublings = Math.min(task.record.failureCount, MAX_BACKOFF_DOUBLINGS);
         long backoffMillis = Math.min(settings.getRetryInitialMillis() << doublings, settings.getRetryMaxMillis());
         return backoffMillis - shard.context.random.nextLong(backoffMillis / 2 + 1);
     }
@@ -352,8 +343,10 @@ final class TaskLifecycle {
     }
 
     private void addEvent(TaskRow task, TaskEvent.Builder event) {
-        TaskRecord.Builder record = task.record;
-        if (record.getHistoryCount() == MAX_HISTORY_EVENTS) record.removeHistory(0);
-        record.addHistory(event.setTime(shard.context.getWallMillis()).setAttempt(record.getAttempt()));
+        List<TaskEvent> history = task.record.history;
+        if (history.size() == MAX_HISTORY_EVENTS) history.remove(0);
+        history.add(event.setTime(shard.context.getWallMillis())
+                .setAttempt(task.record.attempt)
+                .build());
     }
 }

@@ -8,7 +8,6 @@ import io.fenceq.core.common.Receipt;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
-import io.fenceq.core.proto.TaskRecordOrBuilder;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ final class TaskRow extends Row {
     private static final int OVERHEAD_BYTES = 900;
 
     /** Changed only by {@link TaskLifecycle}. The state is unspecified if the row is absent. */
-    TaskRecord.Builder record = TaskRecord.newBuilder();
+    MutableTaskRecord record = new MutableTaskRecord();
 
     /** Null only if the task has no body, or if its body row is confirmed in the store. */
     @Nullable
@@ -39,7 +38,14 @@ final class TaskRow extends Row {
     /** The gateway through which this tenure handed out the latest attempt. */
     long gatewayId;
 
-    private TaskRecord storedRecord = TaskRecord.getDefaultInstance();
+    // What the store holds once every sealed batch is committed.
+    private byte @Nullable [] storedBodyKey;
+    private byte @Nullable [] storedStateKey;
+    private byte @Nullable [] storedSuccessorKey;
+    private byte @Nullable [] storedTimerKey;
+    private boolean isStoredRecordCopyable = true;
+    private int storedBytes;
+
     private @Nullable List<Operation> bodyWaiters;
 
     TaskRow(Shard shard, ByteString key) {
@@ -47,33 +53,31 @@ final class TaskRow extends Row {
     }
 
     TaskState getState() {
-        return record.getState();
+        return record.state;
     }
 
     /** Returns whether the task key is known: its task is unfinished, dead-lettered, or within its retention. */
     boolean exists() {
-        return isRetired(record)
-                ? shard.tenure.getShardTimeMillis() < record.getDeadlineMillis()
+        return isRetired()
+                ? shard.tenure.getShardTimeMillis() < record.deadlineMillis
                 : getState() != TaskState.TASK_STATE_UNSPECIFIED;
     }
 
     boolean hasOrderingKey() {
-        return !record.getKeyRow().isEmpty();
+        return !record.keyRow.isEmpty();
     }
 
     TaskPointer getPointer() {
-        return createPointer(record, 0);
+        return createPointer(0, ByteString.EMPTY);
     }
 
     /** The task is ready or a successor. */
     TaskPointer getPointerWithCopy() {
-        return getPointer().toBuilder()
-                .setRecord(RecordCopies.createCopy(record))
-                .build();
+        return createPointer(0, RecordCopies.createCopy(record, shard.resources.rowEncoder));
     }
 
     TaskPointer getTimerPointer() {
-        return createPointer(record, record.getDeadlineMillis());
+        return createPointer(record.deadlineMillis, ByteString.EMPTY);
     }
 
     /** Returns the latest attempt's receipt for this tenure. */
@@ -82,9 +86,9 @@ final class TaskRow extends Row {
                         shard.getId(),
                         shard.tenure.getTenureEpoch(),
                         key,
-                        record.getTaskId(),
-                        record.getAttempt(),
-                        record.getLeaseSecret())
+                        record.taskId,
+                        record.attempt,
+                        record.leaseSecret)
                 .format();
     }
 
@@ -94,7 +98,7 @@ final class TaskRow extends Row {
         operation.beginWait();
         if (bodyWaiters == null) {
             beginBodyRead();
-            readBody(requireNonNull(getBodyKey(record)));
+            readBody(requireNonNull(getBodyKey()));
         }
         requireNonNull(bodyWaiters).add(operation);
     }
@@ -106,14 +110,14 @@ final class TaskRow extends Row {
     }
 
     void readBody(byte[] bodyKey) {
-        shard.reader.readRow(bodyKey, record.getBodyBytes(), value -> endBodyRead(bodyKey, value));
+        shard.reader.readRow(bodyKey, record.bodyBytes, value -> endBodyRead(bodyKey, value));
     }
 
     void endBodyRead(byte[] bodyKey, byte @Nullable [] value) {
         List<Operation> waiting = requireNonNull(bodyWaiters);
         bodyWaiters = null;
-        if (body == null && Arrays.equals(bodyKey, getBodyKey(record))) {
-            checkState(value != null, "missing body: shard=%s, taskId=%s", shard.getId(), record.getTaskId());
+        if (body == null && Arrays.equals(bodyKey, getBodyKey())) {
+            checkState(value != null, "missing body: shard=%s, taskId=%s", shard.getId(), record.taskId);
             body = parseValue(TaskBody.parser(), requireNonNull(value));
         }
         waiting.forEach(Operation::endWait);
@@ -121,9 +125,14 @@ final class TaskRow extends Row {
     }
 
     void setStoredRecord(TaskRecord value) {
-        storedRecord = value;
-        record = value.toBuilder();
+        record = new MutableTaskRecord(value);
         isFromStore = true;
+        storedBodyKey = getBodyKey();
+        storedStateKey = getStateKey();
+        storedSuccessorKey = getSuccessorKey();
+        storedTimerKey = getTimerKey();
+        isStoredRecordCopyable = RecordCopies.isCopyable(record);
+        storedBytes = value.getSerializedSize();
     }
 
     @Override
@@ -133,25 +142,38 @@ final class TaskRow extends Row {
 
     @Override
     void encodeChanges(Mutations.Builder mutations) {
-        TaskRecord next = record.build();
-        byte[] bodyKey = moveRow(mutations, getBodyKey(storedRecord), getBodyKey(next));
-        if (bodyKey != null) mutations.put(bodyKey, requireNonNull(body).toByteArray(), Mutations.NEVER_EXPIRES);
-        byte[] stateKey = moveRow(mutations, getStateKey(storedRecord), getStateKey(next));
-        boolean isReady = next.getState() == TaskState.READY;
-        if (isReady && stateKey == null && RecordCopies.isCopyable(storedRecord)) stateKey = getStateKey(next);
-        if (stateKey != null) putPointer(mutations, stateKey, isReady ? getPointerWithCopy() : getPointer());
-        byte[] successorKey = moveRow(mutations, getSuccessorKey(storedRecord), getSuccessorKey(next));
-        if (successorKey != null) putPointer(mutations, successorKey, getPointerWithCopy());
-        byte[] timerKey = moveRow(mutations, getTimerKey(storedRecord), getTimerKey(next));
-        if (timerKey != null) putPointer(mutations, timerKey, getTimerPointer());
-        long expiresAtMillis = isRetired(next) ? next.getDeadlineMillis() : Mutations.NEVER_EXPIRES;
-        mutations.put(key.toByteArray(), next.toByteArray(), expiresAtMillis);
-        storedRecord = next;
+        RowEncoder encoder = shard.resources.rowEncoder;
+        byte[] bodyKey = getBodyKey();
+        if (moveRow(mutations, storedBodyKey, bodyKey))
+            encoder.putRow(mutations, requireNonNull(bodyKey), requireNonNull(body)::writeTo);
+        storedBodyKey = bodyKey;
+
+        byte[] stateKey = getStateKey();
+        boolean isReady = getState() == TaskState.READY;
+        if (moveRow(mutations, storedStateKey, stateKey) || (isReady && isStoredRecordCopyable)) {
+            encoder.putRow(
+                    mutations, requireNonNull(stateKey), (isReady ? getPointerWithCopy() : getPointer())::writeTo);
+        }
+        storedStateKey = stateKey;
+        isStoredRecordCopyable = RecordCopies.isCopyable(record);
+
+        byte[] successorKey = getSuccessorKey();
+        if (moveRow(mutations, storedSuccessorKey, successorKey))
+            encoder.putRow(mutations, requireNonNull(successorKey), getPointerWithCopy()::writeTo);
+        storedSuccessorKey = successorKey;
+
+        byte[] timerKey = getTimerKey();
+        if (moveRow(mutations, storedTimerKey, timerKey))
+            encoder.putRow(mutations, requireNonNull(timerKey), getTimerPointer()::writeTo);
+        storedTimerKey = timerKey;
+
+        long expiresAtMillis = isRetired() ? record.deadlineMillis : Mutations.NEVER_EXPIRES;
+        storedBytes = encoder.putRow(mutations, key.toByteArray(), record::writeTo, expiresAtMillis);
     }
 
     @Override
     int estimateBytes() {
-        return OVERHEAD_BYTES + 2 * storedRecord.getSerializedSize() + (body == null ? 0 : record.getBodyBytes());
+        return OVERHEAD_BYTES + 2 * storedBytes + (body == null ? 0 : record.bodyBytes);
     }
 
     @Override
@@ -163,54 +185,52 @@ final class TaskRow extends Row {
     }
 
     /** Returns whether only the task key and its outcome remain. */
-    static boolean isRetired(TaskRecordOrBuilder record) {
-        return record.getState() == TaskState.COMPLETED || record.getState() == TaskState.CANCELLED;
+    boolean isRetired() {
+        return isRetired(getState());
     }
 
-    private TaskPointer createPointer(TaskRecordOrBuilder source, long dueMillis) {
+    static boolean isRetired(TaskState state) {
+        return state == TaskState.COMPLETED || state == TaskState.CANCELLED;
+    }
+
+    private TaskPointer createPointer(long dueMillis, ByteString recordCopy) {
         return TaskPointer.newBuilder()
                 .setTaskRow(key)
-                .setTaskId(source.getTaskId())
-                .setBodyBytes(source.getBodyBytes())
+                .setTaskId(record.taskId)
+                .setBodyBytes(record.bodyBytes)
                 .setDueMillis(dueMillis)
-                .setReadyMillis(source.getState() == TaskState.READY ? source.getDeadlineMillis() : 0)
+                .setReadyMillis(getState() == TaskState.READY ? record.deadlineMillis : 0)
+                .setRecord(recordCopy)
                 .build();
     }
 
-    private static void putPointer(Mutations.Builder mutations, byte[] indexKey, TaskPointer pointer) {
-        mutations.put(indexKey, pointer.toByteArray(), Mutations.NEVER_EXPIRES);
-    }
-
-    /** Deletes the old row of a derived row whose key has changed. Returns the key to put, if any. */
-    private static byte @Nullable [] moveRow(
-            Mutations.Builder mutations, byte @Nullable [] oldKey, byte @Nullable [] newKey) {
-        if (Arrays.equals(oldKey, newKey)) return null;
+    /** Deletes the old row of a derived row whose key has changed. Returns whether {@code newKey} must be put. */
+    private static boolean moveRow(Mutations.Builder mutations, byte @Nullable [] oldKey, byte @Nullable [] newKey) {
+        if (Arrays.equals(oldKey, newKey)) return false;
         if (oldKey != null) mutations.delete(oldKey);
-        return newKey;
+        return newKey != null;
     }
 
-    private static boolean hasBody(TaskRecordOrBuilder record) {
-        return record.getState() != TaskState.TASK_STATE_UNSPECIFIED && !isRetired(record);
+    private boolean hasBody() {
+        return getState() != TaskState.TASK_STATE_UNSPECIFIED && !isRetired();
     }
 
-    private static byte @Nullable [] getBodyKey(TaskRecordOrBuilder record) {
-        byte table = record.getState() == TaskState.DEAD_LETTERED ? RowKeys.DEAD_LETTER_BODY : RowKeys.BODY;
-        return hasBody(record) ? RowKeys.forPair(table, record.getQueueId(), record.getTaskId()) : null;
+    private byte @Nullable [] getBodyKey() {
+        byte table = getState() == TaskState.DEAD_LETTERED ? RowKeys.DEAD_LETTER_BODY : RowKeys.BODY;
+        return hasBody() ? RowKeys.forPair(table, record.queueId, record.taskId) : null;
     }
 
-    private static byte @Nullable [] getStateKey(TaskRecord record) {
-        return hasBody(record)
-                ? RowKeys.forPair(RowKeys.getStateTable(record.getState()), record.getQueueId(), record.getTaskId())
-                : null;
+    private byte @Nullable [] getStateKey() {
+        return hasBody() ? RowKeys.forPair(RowKeys.getStateTable(getState()), record.queueId, record.taskId) : null;
     }
 
-    private static byte @Nullable [] getSuccessorKey(TaskRecord record) {
-        return record.getIsSuccessor() ? RowKeys.forSuccessor(record.getKeyRow(), record.getTaskId()) : null;
+    private byte @Nullable [] getSuccessorKey() {
+        return record.isSuccessor ? RowKeys.forSuccessor(record.keyRow, record.taskId) : null;
     }
 
-    private static byte @Nullable [] getTimerKey(TaskRecord record) {
-        return record.getState() == TaskState.DELAYED
-                ? RowKeys.forPair(RowKeys.TIMER, record.getDeadlineMillis(), record.getTaskId())
+    private byte @Nullable [] getTimerKey() {
+        return getState() == TaskState.DELAYED
+                ? RowKeys.forPair(RowKeys.TIMER, record.deadlineMillis, record.taskId)
                 : null;
     }
 }

@@ -87,7 +87,7 @@ final class ConsistentRows implements Invariant {
     private static void checkRecordCopy(CommittedTask task, TaskPointer pointer) {
         if (pointer.getRecord().isEmpty()) return;
         TaskRecord copy = task.record.getIsSuccessor()
-                ? RecordCopies.restoreSuccessorRecord(pointer, task.record)
+                ? RecordCopies.restoreSuccessorRecord(pointer, task.record.getOrderingKey(), task.record.getKeyRow())
                 : RecordCopies.restoreReadyRecord(pointer);
         checkInvariant(copy.equals(task.record), "an index has an outdated record of %s: %s", task, copy);
     }

@@ -7,6 +7,7 @@ import io.fenceq.core.BrokerCore;
 import io.fenceq.core.BrokerOptions;
 import io.fenceq.core.GatewayThread;
 import io.fenceq.core.gateway.Gateway;
+import io.fenceq.core.membership.Membership;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import io.fenceq.transport.Addresses;
@@ -94,12 +95,14 @@ public final class Broker implements AutoCloseable {
         clientServer =
                 new ClientServer(config, security, coreLoop, eventLoop -> new RoleLoop<>(eventLoop, onFatalError));
         gatewayLoops = clientServer.getGatewayLoops();
-        self = new Member(
-                config.name(),
-                random.nextLong(),
-                getAdvertisedAddress(config, config.peerListenAddress(), peerServer.getPort()),
-                getAdvertisedAddress(config, config.listenAddress(), clientServer.getPort()),
-                /* isDraining= */ false);
+        self = Membership.addPreference(
+                new Member(
+                        config.name(),
+                        random.nextLong(),
+                        getAdvertisedAddress(config, config.peerListenAddress(), peerServer.getPort()),
+                        getAdvertisedAddress(config, config.listenAddress(), clientServer.getPort()),
+                        /* isDraining= */ false),
+                config.shardPreference());
         LOG.info(
                 "Broker {} serves clients on {} and brokers on {}",
                 self.name(),

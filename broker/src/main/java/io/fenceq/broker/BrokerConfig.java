@@ -2,6 +2,7 @@ package io.fenceq.broker;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.fenceq.core.proto.ShardPreference;
 import io.fenceq.transport.Addresses;
 import java.time.Duration;
 import java.util.regex.Pattern;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param bufferBudgetBytes the limit on all incomplete input from clients, and separately on their unread output
  * @param batchInterval the time between iterations of a busy event loop. 5 ms halved the packets of 24 brokers, but it
  *     delays a task several times, so the default is zero. Set it when the network's packet rate is the limit. See journal/scale.md.
+ * @param shardPreference the shards that placement assigns to this broker first. Preferring one replica set divides the
+ *     store requests by the number of sets. The default prefers none, because only the operator knows which set is near.
+ *     Set it on all brokers of a store with several sets. See journal/scale.md.
  */
 public record BrokerConfig(
         String name,
@@ -26,7 +30,8 @@ public record BrokerConfig(
         @Nullable String advertisedHost,
         int clientThreadCount,
         long bufferBudgetBytes,
-        Duration batchInterval) {
+        Duration batchInterval,
+        ShardPreference shardPreference) {
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._:-]{1,255}");
     private static final Pattern WILDCARD_HOST_PATTERN = Pattern.compile("[0.:]+");
     private static final int MAX_CLIENT_THREAD_COUNT = 256;
@@ -57,7 +62,7 @@ public record BrokerConfig(
                 batchInterval.toMillis());
     }
 
-    /** A broker without a batch interval. */
+    /** A broker without a batch interval or a shard preference. */
     public BrokerConfig(
             String name,
             String listenAddress,
@@ -72,7 +77,8 @@ public record BrokerConfig(
                 advertisedHost,
                 clientThreadCount,
                 bufferBudgetBytes,
-                Duration.ZERO);
+                Duration.ZERO,
+                ShardPreference.getDefaultInstance());
     }
 
     /** Few threads, because each wake-up costs more CPU than the messages that it handles. */

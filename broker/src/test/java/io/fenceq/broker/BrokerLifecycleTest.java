@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceq.core.BrokerCore;
+import io.fenceq.core.proto.ShardPreference;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.store.Store;
@@ -208,7 +209,8 @@ class BrokerLifecycleTest {
                             null,
                             1,
                             BUFFER_BUDGET_BYTES,
-                            Duration.ofMillis(millis)));
+                            Duration.ofMillis(millis),
+                            ShardPreference.getDefaultInstance()));
         }
     }
 

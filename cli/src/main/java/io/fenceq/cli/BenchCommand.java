@@ -92,7 +92,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--start-at",
             paramLabel = "UNIX_SECONDS",
-            description = "Start the load no earlier than this, so that all generators measure the same interval.")
+            description =
+                    "Start the load at this time, so that all generators measure the same interval. Fails if late.")
     long startEpochSeconds;
 
     @Override

@@ -6,7 +6,9 @@ import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
 import io.fenceq.broker.BrokerSecurity;
 import io.fenceq.broker.auth.TokenRegistry;
+import io.fenceq.core.proto.ShardPreference;
 import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,6 +69,13 @@ final class BrokerCommand implements Callable<Integer> {
     int batchMillis;
 
     @Option(
+            names = "--preferred-replica-set",
+            paramLabel = "INDEX/COUNT",
+            description = "Own mostly the shards of this replica set, so that store requests are fewer and larger.")
+    @Nullable
+    String preferredReplicaSet;
+
+    @Option(
             names = "--warm-up-seconds",
             paramLabel = "N",
             description = "Run tasks in this process for N seconds before joining, so that the JVM compiles the code."
@@ -104,7 +113,8 @@ final class BrokerCommand implements Callable<Integer> {
                 advertisedHost,
                 clientThreadCount,
                 BrokerConfig.getDefaultBufferBudgetBytes(),
-                Duration.ofMillis(batchMillis));
+                Duration.ofMillis(batchMillis),
+                parseShardPreference());
         node.logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();
         return node.runner.runNode(onFatalError -> {
@@ -118,6 +128,15 @@ final class BrokerCommand implements Callable<Integer> {
                     eventLoop -> location.connect(eventLoop, security.transport(), name),
                     onFatalError);
         });
+    }
+
+    private ShardPreference parseShardPreference() {
+        if (preferredReplicaSet == null) return ShardPreference.getDefaultInstance();
+        ReplicaSet set = ReplicaSet.parseText(preferredReplicaSet);
+        return ShardPreference.newBuilder()
+                .setSetIndex(set.index())
+                .setSetCount(set.count())
+                .build();
     }
 
     private BrokerSecurity loadSecurity() throws IOException {

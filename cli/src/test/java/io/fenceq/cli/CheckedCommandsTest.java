@@ -77,6 +77,8 @@ class CheckedCommandsTest {
             String output = runCommand(1, bench + SMALL_REFERENCE + " --report DIR/alone.json");
             assertTrue(output.contains("requires store timeouts, but none occurred"), output);
             assertEquals(1, readReport("alone.json").get("failures").size());
+            output = runCommand(1, bench + SMALL_REFERENCE + " --start-at 1");
+            assertTrue(output.contains("ms after its start time"), output);
 
             String share = bench + SMALL_REFERENCE + " --set requiresStoreTimeouts=false --generator-count 2";
             var first = CompletableFuture.runAsync(() -> runCommand(0, share + " --report DIR/0.json"));

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PlacementState;
+import io.fenceq.core.proto.ShardPreference;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.Store;
@@ -33,7 +34,7 @@ public final class Membership {
     private final Participation participation;
     private final LoadBalancer loadBalancer;
     private Member self;
-    private PlacementState state = PlacementState.getDefaultInstance();
+    private PlacementState state;
     private MembershipView view = new MembershipView(0, List.of());
     private Map<Long, Member> membersByIncarnation = Map.of();
     private Placement placement = Placement.EMPTY;
@@ -44,12 +45,21 @@ public final class Membership {
     public Membership(Context context, Store store, Member self) {
         this.context = context;
         this.store = store;
+        state = Peer.decode(self).state();
         this.self = Peer.encode(self, true, state);
         participation = new Participation(context, this);
         loadBalancer = new LoadBalancer(context, this);
         heartbeatTimer = context.timers.create(this::sendHeartbeat);
         heartbeatTimer.scheduleWithin(0);
         store.setViewListener(this::adoptView);
+    }
+
+    /** Returns {@code member} with a preference for some shards, for use as {@code self}. */
+    public static Member addPreference(Member member, ShardPreference preference) {
+        return Peer.encode(
+                member,
+                member.isDraining(),
+                PlacementState.newBuilder().setPreference(preference).build());
     }
 
     /** Calls {@code listener} after each change of the view, with the previous view. */

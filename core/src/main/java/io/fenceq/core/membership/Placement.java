@@ -1,5 +1,6 @@
 package io.fenceq.core.membership;
 
+import io.fenceq.core.membership.RendezvousHash.Candidate;
 import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
 import java.util.Collections;
@@ -30,10 +31,10 @@ public final class Placement {
     private final Set<Long> excludedIncarnations;
     private final Map<Integer, ShardTransfer> latestTransfersByShard = new HashMap<>();
     // The hash costs shards times brokers, and most views change only a placement state.
-    private final Map<List<String>, int[]> ownerIndexesByNames = new HashMap<>();
+    private final Map<List<Candidate>, int[]> ownerIndexesByCandidates = new HashMap<>();
     private final Member[] ownersByShard;
 
-    private Placement(List<Member> members, int shardCount, Map<List<String>, int[]> knownOwnerIndexes) {
+    private Placement(List<Member> members, int shardCount, Map<List<Candidate>, int[]> knownOwnerIndexes) {
         List<Peer> peers = members.stream().map(Peer::decode).toList();
         for (Peer peer : peers) {
             for (ShardTransfer transfer : peer.state().getTransfersList()) {
@@ -59,7 +60,7 @@ public final class Placement {
 
     /** Returns the placement of {@code members}. It equals that of any other instance, but may be faster. */
     Placement computeNext(List<Member> members, int shardCount) {
-        return new Placement(members, shardCount, ownerIndexesByNames);
+        return new Placement(members, shardCount, ownerIndexesByCandidates);
     }
 
     /** Returns null if there are no members. */
@@ -99,9 +100,11 @@ public final class Placement {
         return shard % STEP_COUNT;
     }
 
-    private Peer[] assignShards(List<Peer> peers, Map<List<String>, int[]> knownOwnerIndexes) {
-        List<String> names = peers.stream().map(peer -> peer.member().name()).toList();
-        int[] ownerIndexes = ownerIndexesByNames.computeIfAbsent(names, key -> {
+    private Peer[] assignShards(List<Peer> peers, Map<List<Candidate>, int[]> knownOwnerIndexes) {
+        List<Candidate> hashInputs = peers.stream()
+                .map(peer -> new Candidate(peer.member().name(), peer.state().getPreference()))
+                .toList();
+        int[] ownerIndexes = ownerIndexesByCandidates.computeIfAbsent(hashInputs, key -> {
             int[] known = knownOwnerIndexes.get(key);
             return known != null ? known : RendezvousHash.assignShards(key, ownersByShard.length);
         });

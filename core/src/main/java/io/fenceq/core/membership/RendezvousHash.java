@@ -1,12 +1,15 @@
 package io.fenceq.core.membership;
 
 import com.google.common.hash.Hashing;
+import io.fenceq.core.proto.ShardPreference;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** Rendezvous hashing with a bounded number of shards per broker. */
+/** Rendezvous hashing with a bounded number of shards per broker. A broker that prefers a shard outranks all others. */
 final class RendezvousHash {
     private static final double MAX_LOAD_FACTOR = 1.25;
+
+    record Candidate(String name, ShardPreference preference) {}
 
     private RendezvousHash() {}
 
@@ -17,9 +20,13 @@ final class RendezvousHash {
                 .asLong();
     }
 
-    /** Returns, for each shard, its owner's index in {@code names}, which is not empty. */
-    static int[] assignShards(List<String> names, int shardCount) {
-        long[] seeds = names.stream().mapToLong(RendezvousHash::hashName).toArray();
+    /** Returns, for each shard, its owner's index in {@code candidates}, which is not empty. */
+    static int[] assignShards(List<Candidate> candidates, int shardCount) {
+        long[] seeds = candidates.stream()
+                .mapToLong(candidate -> hashName(candidate.name()))
+                .toArray();
+        ShardPreference[] preferences =
+                candidates.stream().map(Candidate::preference).toArray(ShardPreference[]::new);
         double meanLoad = (double) shardCount / seeds.length;
         // Rounded up: if most brokers are full, each moved shard displaces others.
         int maxLoad = (int) Math.ceil(MAX_LOAD_FACTOR * meanLoad);
@@ -29,9 +36,14 @@ final class RendezvousHash {
             long shardHash = mixBits(shard + 1L);
             int bestIndex = -1;
             long bestScore = Long.MIN_VALUE;
+            boolean isBestPreferred = false;
             for (int i = 0; i < seeds.length; i++) {
                 long score = mixBits(seeds[i] ^ shardHash);
-                if (score >= bestScore && loads[i] < maxLoad) {
+                int setCount = preferences[i].getSetCount();
+                boolean isPreferred = setCount > 0 && shard % setCount == preferences[i].getSetIndex();
+                boolean isBetter = isPreferred == isBestPreferred ? score >= bestScore : isPreferred;
+                if (isBetter && loads[i] < maxLoad) {
+                    isBestPreferred = isPreferred;
                     bestIndex = i;
                     bestScore = score;
                 }

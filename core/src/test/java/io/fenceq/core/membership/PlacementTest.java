@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
 import io.fenceq.core.proto.PlacementState;
+import io.fenceq.core.proto.ShardPreference;
 import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
 import java.util.ArrayList;
@@ -49,6 +50,38 @@ class PlacementTest {
                     .count();
         }
         assertTrue(movedCount <= 1.4 * shardCount, "movedCount=" + movedCount);
+    }
+
+    @Test
+    void assignsShardsToTheBrokersThatPreferTheirReplicaSet() {
+        Member[] owners = assignShards(createMembersOfEightSets(-1), 1024);
+        for (int shard = 0; shard < owners.length; shard++) assertEquals(shard % 8, owners[shard].incarnation() / 3);
+    }
+
+    @Test
+    void boundsLoadAndMovesWhenABrokerWithAPreferenceDrains() {
+        Member[] before = assignShards(createMembersOfEightSets(-1), 1024);
+        long movedCount = 0;
+        for (int drainingIndex = 0; drainingIndex < 24; drainingIndex++) {
+            Member[] after = assignShards(createMembersOfEightSets(drainingIndex), 1024);
+            for (var load : HashMultiset.create(Arrays.asList(after)).entrySet())
+                assertTrue(load.getCount() <= Math.ceil(1.25 * 1024 / 23), load.toString());
+            movedCount += IntStream.range(0, 1024)
+                    .filter(shard -> !before[shard].equals(after[shard]))
+                    .count();
+        }
+        assertTrue(movedCount <= 1.4 * 1024, "movedCount=" + movedCount);
+    }
+
+    private static List<Member> createMembersOfEightSets(int drainingIndex) {
+        return createMembers(24, drainingIndex).stream()
+                .map(member -> Membership.addPreference(
+                        member,
+                        ShardPreference.newBuilder()
+                                .setSetIndex((int) member.incarnation() / 3)
+                                .setSetCount(8)
+                                .build()))
+                .toList();
     }
 
     @Test

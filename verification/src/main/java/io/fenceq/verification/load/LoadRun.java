@@ -78,6 +78,7 @@ public final class LoadRun implements AutoCloseable {
     private final Workers workers;
     private long measuredStartNanos;
     private long endNanos;
+    private int printedViolationCount;
 
     private LoadRun(Workload workload, RunOptions options) {
         this.workload = workload;
@@ -163,7 +164,13 @@ public final class LoadRun implements AutoCloseable {
         printProgress("%,d queues created after %.1f s", workload.queues().count(), getSecondsSince(startNanos));
         workers.startWorkers();
         printProgress("%,d workers connected after %.1f s", workload.workers().count(), getSecondsSince(startNanos));
-        Thread.sleep(Math.max(0, options.startEpochMillis() - System.currentTimeMillis()));
+        if (options.startEpochMillis() == 0) return;
+        long waitMillis = options.startEpochMillis() - System.currentTimeMillis();
+        if (waitMillis < 0) {
+            throw new IOException("this generator was ready " + -waitMillis + " ms after its start time, and so would"
+                    + " measure another interval than the other generators; set a later start time");
+        }
+        Thread.sleep(waitMillis);
     }
 
     private void startLoad() {
@@ -206,6 +213,11 @@ public final class LoadRun implements AutoCloseable {
                 values.dispatchP99Millis(),
                 values.dispatchMaxMillis(),
                 checker.getViolations().getCount());
+        // Printed now, because a generator that is killed writes no report.
+        List<String> descriptions = checker.getViolations().getDescriptions();
+        for (; printedViolationCount < descriptions.size(); printedViolationCount++) {
+            printProgress("       ! %s", descriptions.get(printedViolationCount));
+        }
     }
 
     /** Adds {@code event}, such as an injected fault, to the timeline and the progress output. */

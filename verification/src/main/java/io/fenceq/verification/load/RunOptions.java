@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * @param addresses the brokers, as host:port
  * @param seed determines the arrival times, the keys and their queues
  * @param generatorIndex gives this process its own queues, if several run at once
- * @param startEpochMillis the load starts no earlier than this, so that several processes measure the same interval
+ * @param startEpochMillis the start of the load, so that several processes measure the same interval; 0 for at once
  * @param serverPids the processes of this machine whose CPU time is reported
  * @param progress receives one line per step and per second
  */

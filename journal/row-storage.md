@@ -179,6 +179,11 @@ rows were live.
 | Each expired row earns eight examined rows at the fast pace | 30,000 | The writer thread read every row again before deleting it, at about 8 µs each. |
 | That read only if the database changed since the scan | 60,000 | Steady at 2.2 to 2.4 million rows and 0.26 to 0.48 GB, for about 5 µs more per task in the sweeper and writer. |
 
+An audit later ran 145,000 tasks/s on 2 cores with a retention of 180 s. The sweeper deleted only 14,000 rows/s, and the table grew to 148
+million rows, of which 26 million were live. After each step it slept for as long as the step had taken, and that included the wait for the
+writer thread: it slept through the time in which that thread was free. Without the wait in that delay, 100,000 tasks/s with a retention of
+15 s (1.5 million live rows) left 2.3 million rows instead of 4.4 million. Those were single runs on a busy machine.
+
 ## RocksDB options
 
 | Option | Result | Choice |

@@ -43,6 +43,8 @@ final class ExpirySweeper {
     private boolean isBusy;
     /** The rows that may still be examined at the fast pace. Each expired row earns {@link #BUSY_EXPIRY_RATIO}. */
     private int creditRows;
+    /** How long the current step has waited for the writer thread's other tasks. */
+    private long queuedNanos;
 
     ExpirySweeper(RowDatabase database, BackgroundTasks tasks, Executor writerThread) {
         this.database = database;
@@ -62,9 +64,11 @@ final class ExpirySweeper {
     /** Returns the delay before the next step. */
     Duration runStep() throws RocksDBException {
         long startNanos = System.nanoTime();
+        queuedNanos = 0;
         boolean isFastPace = sweepRows();
-        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-        return isFastPace ? elapsed : IDLE_DELAY.plus(elapsed.multipliedBy(10));
+        // A delay as long as the wait for a busy writer thread would miss the time in which that thread is free.
+        Duration workTime = Duration.ofNanos(System.nanoTime() - startNanos - queuedNanos);
+        return isFastPace ? workTime : IDLE_DELAY.plus(workTime.multipliedBy(10));
     }
 
     /** Returns whether enough rows have expired lately to continue at the fast pace. */
@@ -112,9 +116,13 @@ final class ExpirySweeper {
         }
         creditRows += BUSY_EXPIRY_RATIO * expiredKeys.size();
         isBusy = cursorsByRange.containsKey(range) && expiredKeys.size() >= maxRowCount / BUSY_EXPIRY_RATIO;
-        if (!expiredKeys.isEmpty())
-            tasks.runTask(writerThread, () -> deleteRows(expiredKeys, shardTimeMillis, scannedSequence))
-                    .join();
+        if (expiredKeys.isEmpty()) return rowCount;
+        long submitNanos = System.nanoTime();
+        tasks.runTask(writerThread, () -> {
+                    queuedNanos += System.nanoTime() - submitNanos;
+                    deleteRows(expiredKeys, shardTimeMillis, scannedSequence);
+                })
+                .join();
         return rowCount;
     }
 

@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +67,20 @@ final class ExpirySweeperTest {
         sweeper.sweepRows();
         assertNotNull(database.getStoredValue(RowFormat.encodeKey(0, createKey(0))));
         assertNull(database.getStoredValue(RowFormat.encodeKey(0, createKey(1))));
+    }
+
+    @Test
+    void excludesWaitForWriterThreadFromItsDelay() throws RocksDBException {
+        writeRows(0, ROWS_PER_SHARD, SHARD_TIME_MILLIS);
+        Duration writerDelay = Duration.ofMillis(200);
+        ExpirySweeper sweeper = createSweeper(deleteTask -> {
+            Uninterruptibles.sleepUninterruptibly(writerDelay);
+            deleteTask.run();
+        });
+
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Duration delay = sweeper.runStep();
+        assertTrue(delay.plus(writerDelay).compareTo(stopwatch.elapsed()) <= 0, "delay=" + delay);
     }
 
     private ExpirySweeper createSweeper(Executor writerThread) {

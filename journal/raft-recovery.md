@@ -46,6 +46,18 @@ The lost writes may have used higher epochs, attempts and queue IDs. `store reco
 ([backup.md](backup.md)). A broker that connected between the election and the end of that work would reuse them, so the command first leaves a
 lock file on every node. A marker row, as in a restore, would come too late: it needs a leader.
 
+## When every replica is a copy
+
+Such a group used to resume with only a warning, so a restore of all three reused the task IDs of its lost writes. Now each replica saves a minimum epoch
+from its clock before it votes, the others adopt the highest from its status, and a leader raises every shard to it before the next write. It
+uses an ordinary acquisition and renewal, so the log has no new entry type.
+
+| Option | Why not |
+|---|---|
+| Wait for an operator | A move to new volumes, or a `chown -R` by an orchestrator, would be an outage with nothing lost |
+| Also raise attempts, as `store recover` does | After a harmless move every queued task would start at attempt 200,000,000, which breaks handlers that read the number. A repeated attempt number belongs to the same task, with the same idempotency key, and its old receipt is refused |
+| Begin every tenure at the clock's value | It would also cover block-level rollbacks, but makes every task ID 9 bytes long in rows and messages |
+
 ## Detecting an old disk
 
 - **Marker file.** Each start creates one and records its inode and change time. A copy has other values.

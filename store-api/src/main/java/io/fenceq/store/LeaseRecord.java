@@ -1,5 +1,7 @@
 package io.fenceq.store;
 
+import java.time.Instant;
+
 /**
  * The fencing state of one shard.
  *
@@ -18,4 +20,15 @@ public record LeaseRecord(
         long shardTimeMillis) {
     /** The record of a shard that was never acquired. */
     public static final LeaseRecord INITIAL = new LeaseRecord(0, 0, 0, "", 0, 0, 0);
+
+    private static final long CLOCK_ORIGIN_MILLIS =
+            Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+
+    /**
+     * Returns the milliseconds from 2020 to {@code wallMillis}. A shard uses less than one epoch per millisecond on average, so
+     * after a loss of writes this value is above every epoch that they can have used.
+     */
+    public static long deriveEpochFromClock(long wallMillis) {
+        return wallMillis - CLOCK_ORIGIN_MILLIS;
+    }
 }

@@ -9,8 +9,8 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +25,10 @@ public final class RestoredRows {
     /** The row format version of a shard whose restore has not finished. Brokers refuse it. */
     static final int UNFINISHED_FORMAT_VERSION = 0;
 
-    private static final long ORIGIN_MILLIS =
-            Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
-
     private final long elapsedMillis;
 
     public RestoredRows(long wallMillis) {
-        elapsedMillis = wallMillis - ORIGIN_MILLIS;
+        elapsedMillis = LeaseRecord.deriveEpochFromClock(wallMillis);
     }
 
     /** Returns the first commit of each shard. */

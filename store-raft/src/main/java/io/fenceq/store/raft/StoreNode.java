@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,11 +98,7 @@ public final class StoreNode implements AutoCloseable {
                 consensusOptions, states, Collections.nCopies(states.size(), eventLoop), onFatalError));
 
         List<GroupReplica> groups = IntStream.range(0, options.groupCount())
-                .mapToObj(group -> new GroupReplica(
-                        consensus.getLog(group),
-                        states.get(group)::read,
-                        states.get(group)::getAppliedIndex,
-                        shard -> isShardOfGroup(shard, group, options)))
+                .mapToObj(group -> createReplica(group, consensus, states.get(group), options))
                 .toList();
         Host host = new Host(options, consensus, states, directory);
         StoreServer server = addResource(new StoreServer(eventLoop, host, groups, options.writeTimeouts()));
@@ -127,6 +124,22 @@ public final class StoreNode implements AutoCloseable {
     private <T extends AutoCloseable> T addResource(T resource) {
         resources.push(resource);
         return resource;
+    }
+
+    private static GroupReplica createReplica(
+            int group, ConsensusHost<List<WriteResult>> consensus, GroupStateMachine state, StoreNodeOptions options) {
+        IntPredicate isShardOfGroup = shard -> isShardOfGroup(shard, group, options);
+        List<Integer> shards = IntStream.range(0, options.shardCount())
+                .filter(isShardOfGroup)
+                .boxed()
+                .toList();
+        var epochRaiser = new EpochRaiser(consensus.getLog(group), state, shards, () -> consensus.getMinEpoch(group));
+        return new GroupReplica(
+                consensus.getLog(group),
+                state::read,
+                state::getAppliedIndex,
+                isShardOfGroup,
+                epochRaiser::ensureMinEpoch);
     }
 
     private static boolean isShardOfGroup(int shard, int group, StoreNodeOptions options) {

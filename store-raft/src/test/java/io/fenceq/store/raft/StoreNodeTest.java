@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.primitives.Longs;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Member;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -20,6 +21,8 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.consensus.TestFiles;
+import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -123,6 +126,42 @@ class StoreNodeTest {
     }
 
     @Test
+    void raisesEpochsOnceAboveThoseOfLostWritesWhenEveryDirectoryIsAnOldCopy() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            BlockingStore store = connectAndAcquire(cluster);
+            commitRows(store, 3);
+            long lostEpoch = 1;
+            waitUntilIntact(cluster);
+            for (String name : NODE_NAMES) cluster.stopNode(name);
+            for (String name : NODE_NAMES)
+                TestFiles.copyDirectory(directory.resolve(name), directory.resolve(name + "-copy"));
+
+            // The second restore of the same copies loses what the first one led to.
+            for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+                for (String name : NODE_NAMES)
+                    TestFiles.copyDirectory(directory.resolve(name + "-copy"), directory.resolve(name));
+                for (String name : NODE_NAMES) cluster.startNode(name);
+                waitUntilIntact(cluster);
+                LeaseRecord lease = readLease(store, SHARD);
+                assertTrue(
+                        lease.epoch() > lostEpoch + 10
+                                && readLease(store, SHARD + 1).epoch() > lostEpoch + 10,
+                        lease::toString);
+                assertEquals(lastSequence, lease.lastSequence());
+                for (String name : NODE_NAMES) {
+                    cluster.stopNode(name);
+                    lostEpoch = readLease(store, SHARD).epoch();
+                    cluster.startNode(name);
+                }
+                for (String name : NODE_NAMES) cluster.stopNode(name);
+            }
+            for (String name : NODE_NAMES) cluster.startNode(name);
+            assertEquals(lostEpoch, readLease(store, SHARD).epoch());
+        }
+    }
+
+    @Test
     void recoveryLockSurvivesARestartAndAdmitsOnlyTheRecovery() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             cluster.startAndInitialize();
@@ -215,6 +254,23 @@ class StoreNodeTest {
         assertInstanceOf(
                 WriteResult.Acquired.class, store.write(new WriteOperation.AcquireLease(SHARD, OWNER, 0, "broker", 1)));
         return store;
+    }
+
+    private static void waitUntilIntact(StoreCluster cluster) throws Exception {
+        StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        for (String address : cluster.getAddresses()) {
+            while (!admin.getStatus(address, TIMEOUT).groups().stream()
+                    .allMatch(NodeStatus.GroupStatus::canServeReads)) {
+                assertTrue(System.nanoTime() < deadlineNanos, address + " is still recovering");
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    private static LeaseRecord readLease(BlockingStore store, int shard) {
+        var probe = new WriteOperation.AcquireLease(shard, OWNER, Long.MAX_VALUE - 1, "", 0);
+        return assertInstanceOf(WriteResult.Fenced.class, store.write(probe)).lease();
     }
 
     /** Each commit adds a row, and overwrites {@link #LATEST_KEY}, which would expose a late repeat. */

@@ -128,6 +128,11 @@ public final class ConsensusHost<R> implements AutoCloseable {
         return identity.whenClusterKnown();
     }
 
+    /** Returns the epoch that every shard of {@code group} must reach before the next write, or 0. */
+    public long getMinEpoch(int group) {
+        return groups.get(group).getMinEpoch();
+    }
+
     public ReplicatedLog<R> getLog(int group) {
         return groups.get(group);
     }

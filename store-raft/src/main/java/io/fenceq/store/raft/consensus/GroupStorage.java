@@ -78,6 +78,14 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
         updateVote(builder -> builder.setIsIntact(true).clearIsCopy().setIsResumedCopy(true));
     }
 
+    long getMinEpoch() {
+        return vote.getMinEpoch();
+    }
+
+    void raiseMinEpoch(long minEpoch) throws IOException {
+        if (minEpoch > getMinEpoch()) updateVote(builder -> builder.setMinEpoch(minEpoch));
+    }
+
     /** Makes the replica suspect. A copy of a replica that was not intact holds no more than its original. */
     void markAsCopy() throws IOException {
         updateVote(builder -> builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy())
@@ -124,6 +132,7 @@ final class GroupStorage implements RaftMetaStorage, Closeable {
         GroupStatus.Builder status = GroupStatus.newBuilder()
                 .setCondition(isIntact() ? Condition.INTACT : Condition.SUSPECT)
                 .setIsCopy(vote.getIsCopy() || vote.getIsResumedCopy())
+                .setMinEpoch(getMinEpoch())
                 .setDurableProgress(getDurableProgress())
                 .setLastEntry(getLastEntry());
         ConfigurationEntry configuration = log.findLastConfiguration();

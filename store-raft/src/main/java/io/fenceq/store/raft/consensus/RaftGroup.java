@@ -191,6 +191,10 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return recovery.recoverMajority(isLossAccepted);
     }
 
+    long getMinEpoch() {
+        return recovery.getMinEpoch();
+    }
+
     /** Returns the members in this replica's log, sorted by name, or none before the replica has started. */
     List<String> getMembers() {
         Running current = running;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.ImmutableSet;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
@@ -94,6 +95,12 @@ final class Recovery implements Closeable {
     Position getDurableProgress() {
         GroupStorage current = storage;
         return current == null ? Positions.ZERO : current.getDurableProgress();
+    }
+
+    /** May be called on any thread. */
+    long getMinEpoch() {
+        GroupStorage current = storage;
+        return current == null ? 0 : current.getMinEpoch();
     }
 
     /** Returns what remains if a majority is lost, and otherwise does nothing. May be called on any thread. */
@@ -209,6 +216,7 @@ final class Recovery implements Closeable {
                 return;
             }
             checkWitnesses();
+            adoptMinEpoch();
             if (!isIntact()) {
                 recoverFromPeers(network);
             } else if (!isAdmitted && haveWitnessesAnswered(network)) {
@@ -216,6 +224,14 @@ final class Recovery implements Closeable {
             }
         };
         isClosed = !step.runOrReport("Starting group " + context.group(), context.onFatalError());
+    }
+
+    /** Every replica can become the leader, also one that missed the survey in which all were copies. */
+    private void adoptMinEpoch() throws IOException {
+        GroupStorage current = storage;
+        if (current == null) return;
+        for (StatusResponse status : statusByPeer.values())
+            current.raiseMinEpoch(status.getGroup().getMinEpoch());
     }
 
     private boolean haveWitnessesAnswered(PeerNetwork network) {
@@ -277,10 +293,12 @@ final class Recovery implements Closeable {
             if (storage == null) {
                 GroupStorage.deleteFiles(context);
                 storage = new GroupStorage(context, appliedIndex);
+                adoptMinEpoch();
             }
             if (survey.isEveryReplicaACopy()) {
+                requireNonNull(storage).raiseMinEpoch(LeaseRecord.deriveEpochFromClock(System.currentTimeMillis()));
                 LOG.warn(
-                        "Group {}: every replica's directory is a copy, as after a move to new volumes. The group continues from {}."
+                        "Group {}: every replica's directory is a copy, as after a move to new volumes. The group continues from {}, with raised epochs."
                                 + " If the copies are outdated, stop the brokers and run `fenceq store recover --outdated-copies`",
                         context.group(),
                         Positions.format(survey.voteFloor()));

@@ -8,6 +8,7 @@ import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ public record GroupReplica(
         ReplicatedLog<List<WriteResult>> log,
         StateReader state,
         LongSupplier appliedIndex,
-        IntPredicate isShardOfGroup) {
+        IntPredicate isShardOfGroup,
+        BooleanSupplier acceptsWrites) {
     /** Reads the local state, from any thread. */
     public interface StateReader {
         /**

@@ -36,6 +36,10 @@ final class WriteHandler {
     /** @throws IllegalArgumentException if {@code request} is invalid */
     void handleWrite(Connection connection, long requestId, GroupReplica group, ByteBuf request) {
         int operationCount = WriteCodec.validateRequest(request, group.isShardOfGroup());
+        if (!group.acceptsWrites().getAsBoolean()) {
+            connection.send(Messages.encodeRetry(requestId, "the group's epochs are not raised yet"));
+            return;
+        }
         ByteBuffer command = ByteBuffer.wrap(ByteBufUtil.getBytes(request));
         Reply reply = new Reply(connection, requestId);
         if (timeoutInjector.drawTimeout() && group.log().isLeader()) {

@@ -237,6 +237,10 @@ final class GroupState implements AutoCloseable {
         database.close();
     }
 
+    LeaseRecord getLease(int shard) {
+        return getHead(shard).lease();
+    }
+
     private ShardHead getHead(int shard) {
         ShardHead head = heads.getAcquire(shard);
         return head != null ? head : INITIAL_HEAD;

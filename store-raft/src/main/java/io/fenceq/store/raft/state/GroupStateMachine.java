@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state;
 
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
@@ -65,6 +66,12 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
         } finally {
             stateLock.readLock().unlock();
         }
+    }
+
+    /** Returns the shard's applied lease, or null during a restore. Any thread may call it, and never waits. */
+    public @Nullable LeaseRecord findLease(int shard) {
+        GroupState open = state;
+        return open == null ? null : open.getLease(shard);
     }
 
     /** Returns a recent size of the rows on disk, or 0 during a restore. Any thread may call it, and never waits. */

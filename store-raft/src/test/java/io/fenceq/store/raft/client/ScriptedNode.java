@@ -56,7 +56,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     ScriptedNode(InMemoryState state, List<String> clusterAddresses, WriteTimeouts timeouts) throws IOException {
         this.state = state;
         this.clusterAddresses = clusterAddresses;
-        GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT);
+        GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT, () -> true);
         server = new StoreServer(eventLoop, this, List.of(group), timeouts);
         transport = TransportServer.bind(
                 eventLoop, TransportSecurity.PLAINTEXT, "127.0.0.1:0", this::getClusterId, getNodeName(), peer -> {

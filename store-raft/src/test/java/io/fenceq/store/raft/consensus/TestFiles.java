@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Damages, copies and restores data directories. */
-final class TestFiles {
+public final class TestFiles {
     private TestFiles() {}
 
-    static void copyDirectory(Path source, Path target) throws IOException {
+    public static void copyDirectory(Path source, Path target) throws IOException {
         Disk.deleteDirectory(target);
         for (Path path : listRecursively(source)) {
             Files.copy(path, target.resolve(source.relativize(path)));

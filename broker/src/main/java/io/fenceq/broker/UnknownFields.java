@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
@@ -23,8 +24,13 @@ final class UnknownFields {
         if (problem != null || request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) return problem;
         // Reflection would cost as much as parsing these requests.
         if (request.hasCompleteTask()) return findAtTopLevel(request.getCompleteTask());
-        if (request.hasEnqueueTask() && !request.getEnqueueTask().hasDeduplication()) {
-            return findAtTopLevel(request.getEnqueueTask());
+        if (request.hasEnqueueTask()) return findInTask(request.getEnqueueTask());
+        if (request.hasEnqueueTasks()) {
+            problem = findAtTopLevel(request.getEnqueueTasks());
+            for (EnqueueTaskRequest task : request.getEnqueueTasks().getTasksList()) {
+                if (problem == null) problem = findInTask(task);
+            }
+            return problem;
         }
         FieldDescriptor field = Request.getDescriptor()
                 .findFieldByNumber(request.getOperationCase().getNumber());
@@ -38,6 +44,10 @@ final class UnknownFields {
                 message.getDescriptorForType().getName()
                         + " has an unknown field, or one of the wrong type, with number "
                         + message.getUnknownFields().asMap().keySet().iterator().next());
+    }
+
+    private static @Nullable Problem findInTask(EnqueueTaskRequest task) {
+        return task.hasDeduplication() ? findInMessage(task) : findAtTopLevel(task);
     }
 
     private static @Nullable Problem findInMessage(Message message) {

@@ -50,7 +50,7 @@ final class ClientStream implements LinkListener<ClientFrame> {
         return writer.append(bytes);
     }
 
-    void pushTask(LeasedTask.Builder task, int bytes) {
+    void pushTask(LeasedTask task, int bytes) {
         postponeHeartbeat();
         writer.appendUrgent(bytes).addTasks(task);
     }

@@ -2,7 +2,6 @@ package io.fenceq.core.gateway;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
-import com.google.protobuf.Message;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
@@ -90,7 +89,6 @@ final class RequestValidator {
     @Nullable
     Problem findProblem(Subscription subscription) {
         return runChecks(() -> {
-            checkKnownFields(subscription);
             checkSelectors(subscription.getQueuesList());
             if (subscription.getSessionId() == 0) throw new InvalidRequest("sessionId is required");
             checkLength("workerId", subscription.getWorkerId(), MAX_NAME_LENGTH);
@@ -108,41 +106,37 @@ final class RequestValidator {
     }
 
     private void checkRequest(Request request) {
-        checkKnownFields(request);
         checkLength("requestId", Changes.getRequestId(request), MAX_KEY_BYTES);
         switch (request.getOperationCase()) {
             case ENQUEUE_TASK -> checkTask(request.getEnqueueTask());
             case ENQUEUE_TASKS -> {
-                var batch = checkKnownFields(request.getEnqueueTasks());
+                var batch = request.getEnqueueTasks();
                 checkRange("the number of tasks", batch.getTasksCount(), 1, MAX_BATCH_TASKS);
                 checkSize("tasks", batch.getSerializedSize(), MAX_BATCH_BYTES);
             }
-            case COMPLETE_TASK ->
-                checkReceipt(checkKnownFields(request.getCompleteTask()).getReceipt());
+            case COMPLETE_TASK -> checkReceipt(request.getCompleteTask().getReceipt());
             case EXTEND_LEASE -> {
-                var extension = checkKnownFields(request.getExtendLease());
+                var extension = request.getExtendLease();
                 checkReceipt(extension.getReceipt());
                 if (extension.hasLeaseMillis()) checkLease(extension.getLeaseMillis());
             }
             case FAIL_TASK -> {
-                var failure = checkKnownFields(request.getFailTask());
+                var failure = request.getFailTask();
                 checkReceipt(failure.getReceipt());
                 checkSize("error", Utf8.encodedLength(failure.getError()), MAX_MESSAGE_BYTES);
                 checkRange("retryDelayMillis", failure.getRetryDelayMillis(), 0, MAX_DELAY_MILLIS);
             }
             case RELEASE_TASK -> {
-                var release = checkKnownFields(request.getReleaseTask());
+                var release = request.getReleaseTask();
                 checkReceipt(release.getReceipt());
                 checkRange("delayMillis", release.getDelayMillis(), 0, MAX_DELAY_MILLIS);
             }
-            case LEASE_TASKS -> checkPoll(checkKnownFields(request.getLeaseTasks()));
-            case CREATE_QUEUE -> checkCreation(checkKnownFields(request.getCreateQueue()));
-            case GET_QUEUE ->
-                checkName("queue", checkKnownFields(request.getGetQueue()).getQueue());
-            case DELETE_QUEUE ->
-                checkName("queue", checkKnownFields(request.getDeleteQueue()).getQueue());
+            case LEASE_TASKS -> checkPoll(request.getLeaseTasks());
+            case CREATE_QUEUE -> checkCreation(request.getCreateQueue());
+            case GET_QUEUE -> checkName("queue", request.getGetQueue().getQueue());
+            case DELETE_QUEUE -> checkName("queue", request.getDeleteQueue().getQueue());
             case UPDATE_QUEUE -> {
-                checkName("queue", checkKnownFields(request.getUpdateQueue()).getQueue());
+                checkName("queue", request.getUpdateQueue().getQueue());
                 checkSettings(request.getUpdateQueue().getSettings());
                 checkLabels(request.getUpdateQueue().getLabelsMap());
                 checkRange(
@@ -152,55 +146,53 @@ final class RequestValidator {
                         Labels.MAX_COUNT);
             }
             case LIST_QUEUES -> {
-                var listing = checkKnownFields(request.getListQueues());
+                var listing = request.getListQueues();
                 if (!listing.getPrefix().isEmpty()) checkName("prefix", listing.getPrefix());
                 if (!listing.getPageToken().isEmpty()) checkName("pageToken", listing.getPageToken());
                 checkPageSize(listing.hasPageSize(), listing.getPageSize());
             }
             case SEARCH_TASKS -> {
-                var search = checkKnownFields(request.getSearchTasks());
+                var search = request.getSearchTasks();
                 checkKey("text", search.getText());
                 if (!search.getPrefix().isEmpty()) checkName("prefix", search.getPrefix());
             }
             case GET_CLUSTER ->
                 checkRange(
                         "historySeconds",
-                        Integer.toUnsignedLong(
-                                checkKnownFields(request.getGetCluster()).getHistorySeconds()),
+                        Integer.toUnsignedLong(request.getGetCluster().getHistorySeconds()),
                         0,
                         ActivityHistory.MAX_SECONDS);
             case GET_TASK -> {
-                var query = checkKnownFields(request.getGetTask());
+                var query = request.getGetTask();
                 checkTaskKeys(query.getQueue(), query.getTaskKey(), query.hasOrderingKey(), query.getOrderingKey());
             }
             case LIST_TASKS -> {
-                var listing = checkKnownFields(request.getListTasks());
+                var listing = request.getListTasks();
                 checkName("queue", listing.getQueue());
                 checkListedState(listing.getState());
                 checkPageSize(listing.hasPageSize(), listing.getPageSize());
                 checkLength("pageToken", listing.getPageToken(), MAX_NAME_LENGTH);
             }
             case GET_ORDERING_KEY -> {
-                var query = checkKnownFields(request.getGetOrderingKey());
+                var query = request.getGetOrderingKey();
                 checkName("queue", query.getQueue());
                 checkKey("orderingKey", query.getOrderingKey());
                 checkPageSize(query.hasPageSize(), query.getPageSize());
                 checkKeyPageToken(query.getPageToken());
             }
             case UPDATE_ORDERING_KEY -> {
-                var update = checkKnownFields(request.getUpdateOrderingKey());
+                var update = request.getUpdateOrderingKey();
                 checkName("queue", update.getQueue());
                 checkKey("orderingKey", update.getOrderingKey());
                 if (!update.hasPaused()) throw new InvalidRequest("paused is required");
             }
-            case REPAIR_TASK -> checkRepair(checkKnownFields(request.getRepairTask()));
-            case REPAIR_TASKS -> checkBulkRepair(checkKnownFields(request.getRepairTasks()));
+            case REPAIR_TASK -> checkRepair(request.getRepairTask());
+            case REPAIR_TASKS -> checkBulkRepair(request.getRepairTasks());
             case OPERATION_NOT_SET -> throw new InvalidRequest("the request has no operation");
         }
     }
 
     private void checkTask(EnqueueTaskRequest task) {
-        checkKnownFields(task);
         checkTaskKeys(task.getQueue(), task.getTaskKey(), task.hasOrderingKey(), task.getOrderingKey());
         if (!task.hasPayload()) throw new InvalidRequest("payload is required");
         checkSize("payload", task.getPayload().size(), MAX_PAYLOAD_BYTES);
@@ -210,7 +202,7 @@ final class RequestValidator {
             if (task.getDelayMillis() != 0) throw new InvalidRequest("delayMillis and runAt exclude each other");
         }
         if (task.hasDeduplication()) {
-            var deduplication = checkKnownFields(task.getDeduplication());
+            var deduplication = task.getDeduplication();
             checkKey("deduplication.id", deduplication.getId());
             checkRange("deduplication.windowMillis", deduplication.getWindowMillis(), 1, MAX_DELAY_MILLIS);
         }
@@ -244,7 +236,6 @@ final class RequestValidator {
     }
 
     private static void checkSettings(QueueSettings settings) {
-        checkKnownFields(settings);
         if (settings.hasLeaseMillis()) checkLease(settings.getLeaseMillis());
         checkRange("maxAttempts", Integer.toUnsignedLong(settings.getMaxAttempts()), 0, Integer.MAX_VALUE);
         checkRange("retryInitialMillis", settings.getRetryInitialMillis(), 0, MAX_DELAY_MILLIS);
@@ -369,15 +360,6 @@ final class RequestValidator {
     private static void checkRange(String field, long value, long min, long max) {
         if (value < min || value > max)
             throw new InvalidRequest(field + "=" + value + " must be " + min + " to " + max);
-    }
-
-    /** A field from a later release could change what the request means, so it is refused rather than ignored. */
-    private static <M extends Message> M checkKnownFields(M message) {
-        if (!message.getUnknownFields().isEmpty()) {
-            throw new InvalidRequest(message.getDescriptorForType().getName() + " has unknown field numbers "
-                    + abbreviate(message.getUnknownFields().asMap().keySet().toString()));
-        }
-        return message;
     }
 
     private static String abbreviate(String text) {

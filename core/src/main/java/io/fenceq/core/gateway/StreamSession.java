@@ -108,8 +108,10 @@ final class StreamSession extends Session {
         LeasedTask task = handOut.getTask();
         long deadlineMillis =
                 Math.floorDiv(leaseStartNanos + workerClockOffsetNanos, MILLISECOND) + task.getLeaseMillis();
-        int taskBytes = FrameWriter.SMALL_MESSAGE_BYTES + task.getSerializedSize();
-        stream.pushTask(task.toBuilder().setWorkerDeadlineMillis(deadlineMillis), taskBytes);
+        LeasedTask pushedTask =
+                task.toBuilder().setWorkerDeadlineMillis(deadlineMillis).build();
+        int taskBytes = FrameWriter.SMALL_MESSAGE_BYTES + pushedTask.getSerializedSize();
+        stream.pushTask(pushedTask, taskBytes);
         averageTaskBytes += (taskBytes - averageTaskBytes) / TASKS_PER_AVERAGE;
         pulledCredits--;
         offerCredits();

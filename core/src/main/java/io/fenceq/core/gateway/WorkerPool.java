@@ -18,6 +18,12 @@ import java.util.Set;
 final class WorkerPool {
     private static final int STANDING_CREDITS_PER_HAND_OUT = 2;
 
+    /**
+     * A refill is at least this fraction of the credits that stand at its owner. A refill per hand-out would cost a frame
+     * each, and leave the owner with thousands of small pulls. See journal/owner-cost.md.
+     */
+    private static final int MIN_REFILL_DIVISOR = 8;
+
     /** This pool's relation to one owner. */
     static final class Supply {
         final OwnerLink link;
@@ -142,7 +148,10 @@ final class WorkerPool {
         }
         if (!announcedSupplies.isEmpty()) recallStandingCredits();
         else if (hasSpareCredits) leaveStandingCredits();
-        for (Supply supply : earningSupplies) supply.earnedCredits = 0;
+        // An owner keeps what it has earned towards its next refill, and loses the rest.
+        for (Supply supply : earningSupplies) {
+            supply.earnedCredits = Math.min(supply.earnedCredits, supply.outstandingCredits / MIN_REFILL_DIVISOR);
+        }
         earningSupplies.clear();
         if (!activePolls.isEmpty()) List.copyOf(activePolls).forEach(PollSession::checkFinished);
     }
@@ -151,6 +160,8 @@ final class WorkerPool {
     private void leaveStandingCredits() {
         for (Supply supply : earningSupplies) {
             long credits = Math.min(supply.earnedCredits, (freeStandingCredits - supply.outstandingCredits) / 2);
+            if (credits < supply.outstandingCredits / MIN_REFILL_DIVISOR) continue;
+            supply.earnedCredits = 0;
             while (credits > 0) {
                 Session session = freeSessions.stream()
                         .filter(Session::canStand)

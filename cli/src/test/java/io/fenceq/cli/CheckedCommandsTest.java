@@ -148,5 +148,6 @@ class CheckedCommandsTest {
         assertTrue(
                 report.get("faultCounts").size() >= 2, report.get("faultCounts").toString());
         assertTrue(report.get("unreliableHandOutCount").asInt() > 0);
+        assertTrue(report.get("scenarioCount").asInt() >= 7);
     }
 }

@@ -179,6 +179,7 @@ public final class LoadRun implements AutoCloseable {
         endNanos = measuredStartNanos + SECONDS.toNanos(workload.measuredSeconds());
         statistics.setMeasuredWindow(measuredStartNanos, endNanos);
         producers.startLoad(startNanos, endNanos);
+        operator.startScenarios();
 
         long secondNanos = SECONDS.toNanos(1);
         for (CpuMeter meter : List.of(serverCpu, generatorCpu)) {
@@ -255,10 +256,9 @@ public final class LoadRun implements AutoCloseable {
         workers.stopUnreliableWorkers();
         long deadlineNanos = System.nanoTime() + SECONDS.toNanos(workload.drainTimeoutSeconds());
         operator.stopOperations();
-        while (!operator.isIdle() && System.nanoTime() < deadlineNanos) {
+        while (operator.countRunningOperations() > 0 && System.nanoTime() < deadlineNanos) {
             Thread.sleep(DRAIN_POLL_MILLIS);
         }
-        operator.resumeAll();
         while ((producers.hasPendingEnqueues() || checker.hasOpenTasks()) && System.nanoTime() < deadlineNanos) {
             Thread.sleep(DRAIN_POLL_MILLIS);
         }
@@ -277,6 +277,7 @@ public final class LoadRun implements AutoCloseable {
 
         Map<Counter, Long> counts = new EnumMap<>(Maps.toMap(List.of(Counter.values()), this::getCount));
         counts.put(Counter.BACKLOG, backlogCount);
+        counts.put(Counter.UNFINISHED_OPERATION, (long) operator.countRunningOperations());
         counts.put(Counter.UNDRAINED_QUEUE, (long) undrainedQueues.size());
 
         return new RunResult(

@@ -24,18 +24,15 @@ import io.fenceq.verification.history.OperatorChecker;
 import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.history.TaskHistory;
 import io.fenceq.verification.report.Counter;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 
 /**
- * Fails tasks permanently and repairs them, and pauses and resumes keys and queues.
+ * Fails tasks permanently and repairs them, pauses and resumes keys and queues, and runs the {@link OperatorScenarios}.
  *
  * <p>A try that timed out can still be applied at any later time. Each task, key and queue is therefore operated on
  * only once, so that a late try cannot be taken for part of another operation.
@@ -45,7 +42,6 @@ final class Operator implements AutoCloseable {
     private static final int MAX_PAUSED_KEYS = 10_000;
     private static final int MAX_CANCELLED_SUCCESSORS = 100;
     private static final long MAX_HOLD_MILLIS = 1000;
-    private static final long RETRY_DELAY_MILLIS = 100;
 
     private interface Operation {
         void run() throws InterruptedException;
@@ -59,9 +55,9 @@ final class Operator implements AutoCloseable {
             .setNameFormat("load-operator-%d")
             .setDaemon(true)
             .build());
-    private final Map<Integer, TaskDescription> pausedKeyTasks = new ConcurrentHashMap<>();
+    private final Set<Integer> pausedKeyIndexes = ConcurrentHashMap.newKeySet();
     private final Set<Integer> pausedQueueIndexes = ConcurrentHashMap.newKeySet();
-    private boolean isStopped;
+    private volatile boolean isStopped;
 
     Operator(RunContext context, FenceqClient client) {
         this.context = context;
@@ -75,8 +71,8 @@ final class Operator implements AutoCloseable {
         return queueIndex % 2 == 1;
     }
 
-    boolean isIdle() {
-        return permits.availablePermits() == MAX_CONCURRENT_OPERATIONS;
+    int countRunningOperations() {
+        return MAX_CONCURRENT_OPERATIONS - permits.availablePermits();
     }
 
     /** Takes over a leased task at its first attempt, unless the operator is busy or stopped. */
@@ -89,8 +85,8 @@ final class Operator implements AutoCloseable {
         if (isStopped) {
             return;
         }
-        boolean isKeyChosen = task.keyIndex() != TaskDescription.NO_KEY && pausedKeyTasks.size() < MAX_PAUSED_KEYS;
-        if (isKeyChosen && pausedKeyTasks.putIfAbsent(task.keyIndex(), task) == null) {
+        boolean isKeyChosen = task.keyIndex() != TaskDescription.NO_KEY && pausedKeyIndexes.size() < MAX_PAUSED_KEYS;
+        if (isKeyChosen && pausedKeyIndexes.add(task.keyIndex())) {
             startOperation(() -> {
                 callUntilDefinite(createKeyUpdate(task, true));
                 operations.recordKeyPaused(task.keyIndex());
@@ -114,14 +110,18 @@ final class Operator implements AutoCloseable {
         callUntilDefinite(resumption);
     }
 
-    /** Undoes every try of a pause that was applied after its resumption. Call it while the operator is idle. */
-    void resumeAll() {
-        CompletableFuture.allOf(Stream.concat(
-                                pausedKeyTasks.values().stream().map(task -> createKeyUpdate(task, false)),
-                                pausedQueueIndexes.stream().map(index -> createQueueUpdate(index, false)))
-                        .map(request -> caller.sendRequest(request.build()))
-                        .toArray(CompletableFuture[]::new))
-                .join();
+    /** Repeats each of the {@link OperatorScenarios} until the operator stops. */
+    void startScenarios() {
+        var scenarios = new OperatorScenarios(context, caller);
+        for (int index = 0; index < scenarios.getScenarioCount(); index++) {
+            int scenarioIndex = index;
+            startOperation(() -> {
+                for (int round = 0; !isStopped; round++) {
+                    scenarios.runScenario(scenarioIndex, round);
+                    waitRandomly();
+                }
+            });
+        }
     }
 
     /** Lets the running operations end, and starts no more. */
@@ -253,18 +253,13 @@ final class Operator implements AutoCloseable {
     /** Repeats {@code request} until the run ends or it has a final answer; reports a problem that is not expected. */
     private Response callUntilDefinite(Request.Builder request, ErrorCode... expectedCodes)
             throws InterruptedException {
-        while (true) {
-            Response response = caller.callAndWait(request.build());
-            if (!response.getProblem().getRetryable()) {
-                if (response.hasProblem()
-                        && !Set.of(expectedCodes).contains(response.getProblem().getCode())) {
-                    context.checkRetryable(
-                            response.getProblem(), request.getOperationCase().name());
-                }
-                return response;
-            }
-            Thread.sleep(RETRY_DELAY_MILLIS);
+        Response response = caller.callUntilDefinite(request.build());
+        if (response.hasProblem()
+                && !Set.of(expectedCodes).contains(response.getProblem().getCode())) {
+            context.checkRetryable(
+                    response.getProblem(), request.getOperationCase().name());
         }
+        return response;
     }
 
     private static void waitRandomly() throws InterruptedException {

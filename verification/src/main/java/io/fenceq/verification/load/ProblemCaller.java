@@ -2,15 +2,19 @@ package io.fenceq.verification.load;
 
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
+import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Calls the API with the SDK's retries, and returns a failure as a response with a problem. Thread-safe. */
 final class ProblemCaller {
+    private static final long RETRY_DELAY_MILLIS = 100;
+
     private final FenceqClient client;
     private boolean isStopped;
 
@@ -35,6 +39,16 @@ final class ProblemCaller {
             return sendRequest(request).get();
         } catch (ExecutionException e) {
             throw new IllegalStateException("sendRequest turns every failure into a response", e);
+        }
+    }
+
+    /** Repeats {@code request}, a change always under the same request ID, until its answer is not retryable. */
+    Response callUntilDefinite(Request request) throws InterruptedException {
+        Request identified = Changes.addRequestId(request, ThreadLocalRandom.current());
+        while (true) {
+            Response response = callAndWait(identified);
+            if (!response.getProblem().getRetryable()) return response;
+            Thread.sleep(RETRY_DELAY_MILLIS);
         }
     }
 

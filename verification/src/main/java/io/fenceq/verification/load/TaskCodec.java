@@ -12,6 +12,7 @@ import io.fenceq.verification.workload.Workload;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -63,6 +64,11 @@ final class TaskCodec {
         return queuePrefix + "group." + queueIndex / workload.queues().countPerGroup();
     }
 
+    /** Returns a name that no worker subscribes to, and that is no prefix of another. */
+    String getScenarioQueueName(int scenarioIndex, int round) {
+        return queuePrefix + "scenario" + scenarioIndex + "." + keyPrefix + round + ".queue";
+    }
+
     /** Returns the selector of the pool of the worker at {@code workerIndex}. */
     String getSubscription(int workerIndex) {
         return getPoolPrefix(workerIndex % workload.workers().poolCount()) + "*";
@@ -86,7 +92,10 @@ final class TaskCodec {
 
     TaskRequest createRequest(TaskDescription task, ByteString payload) {
         TaskRequest request = TaskRequest.of(getTaskKey(task.index()), payload);
-        if (task.delayMillis() > 0) {
+        if (task.delayMillis() > 0 && workload.hasOperator() && task.index() % 2 == 0) {
+            // The extra millisecond covers the truncation of the time.
+            request = request.withRunAt(Instant.now().plusMillis(task.delayMillis() + 1));
+        } else if (task.delayMillis() > 0) {
             request = request.withDelay(Duration.ofMillis(task.delayMillis()));
         }
         return task.keyIndex() == TaskDescription.NO_KEY

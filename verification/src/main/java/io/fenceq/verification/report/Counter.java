@@ -23,6 +23,10 @@ public enum Counter {
     /** Retries, cancellations and redrives by the operator. */
     REPAIR,
     PAUSE,
+    /** The operator's scenarios that met all their expectations. */
+    SCENARIO,
+    /** Repairs, pauses and scenarios that were still running at the end of the drain. */
+    UNFINISHED_OPERATION,
     STALE_ATTEMPT,
     STALE_EPOCH,
     /** Hand-outs of tasks that an earlier run left in the queues. */

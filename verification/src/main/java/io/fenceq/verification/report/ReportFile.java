@@ -88,7 +88,10 @@ public final class ReportFile {
             }
             Map<Counter, Long> counts = new EnumMap<>(Counter.class);
             for (Counter counter : Counter.values()) {
-                counts.put(counter, report.required(counter.getFieldName()).asLong());
+                // Reports of releases up to 0.2.0 lack these counters.
+                boolean isOptional = counter == Counter.SCENARIO || counter == Counter.UNFINISHED_OPERATION;
+                String name = counter.getFieldName();
+                counts.put(counter, (isOptional ? report.path(name) : report.required(name)).asLong());
             }
             Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
             for (Latency latency : Latency.values()) {

@@ -97,6 +97,10 @@ public record RunResult(
                     + " unfinished tasks, " + pendingCount + " unanswered enqueues, "
                     + getCount(Counter.UNDRAINED_QUEUE) + " queues whose watermarks differ");
         }
+        if (getCount(Counter.UNFINISHED_OPERATION) > 0) {
+            failures.add(getCount(Counter.UNFINISHED_OPERATION) + " operations of the operator did not end within "
+                    + workload.drainTimeoutSeconds() + " s");
+        }
         if (workload.requiresStoreTimeouts() && getCount(Counter.STORE_TIMEOUT) == 0) {
             failures.add("workload " + workload.name() + " requires store timeouts, but none occurred;"
                     + " start the cluster with --store-timeout-rate 0.005");

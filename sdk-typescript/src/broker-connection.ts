@@ -45,6 +45,8 @@ const MAX_SILENT_TICKS = 5;
 const MAX_CONNECTING_TICKS = 12;
 /** A broker that has answered only with retryable problems for this long may be cut off from the store. */
 const MAX_FAILING_TICKS = 20;
+/** The home address is tried after a random time of between one and two times this. */
+const MIN_TICKS_BEFORE_RETURN = 20;
 const RESPONSE_TIMEOUT_MILLIS = 15_000;
 const INITIAL_RECONNECT_MILLIS = 20;
 const MAX_RECONNECT_MILLIS = 1_000;
@@ -58,15 +60,22 @@ const MAX_REQUEST_BYTES = 4 << 20;
  */
 export class BrokerConnection {
   private unsentExchanges: Exchange[] = [];
-  /** The current stream, and earlier ones that received go_away and still owe responses. */
+  /** The current and the next stream, and earlier ones that received go_away and still owe responses. */
   private readonly streams = new Set<Stream>();
   private currentStream?: Stream;
+  /** Opened after go_away. The current stream carries the requests until this one has a frame or has failed. */
+  private nextStream?: Stream;
+  /** Tries the home address while another is in use. It becomes the next stream if the broker accepts it. */
+  private homeStream?: Stream;
   private tickTimer?: NodeJS.Timeout;
   private isReady = false;
   private isClosed = false;
   private isFlushScheduled = false;
   private latestFailure = "";
   private addressIndex: number;
+  /** Clients return to their first address, because a restarted broker would otherwise stay without any. */
+  private homeAddressIndex: number;
+  private remainingTicksBeforeReturn = 0;
   private lastRequestId = 0;
   /** The number of streams opened since one last stayed ready until a tick. */
   private connectCount = 0;
@@ -80,6 +89,7 @@ export class BrokerConnection {
   ) {
     const { addresses, preferredAddress } = settings;
     this.addressIndex = preferredAddress ? addresses.indexOf(preferredAddress) : randomInt(addresses.length);
+    this.homeAddressIndex = this.addressIndex;
   }
 
   /** Connects, unless already started. */
@@ -93,7 +103,7 @@ export class BrokerConnection {
   close(): void {
     this.isClosed = true;
     this.isReady = false;
-    this.currentStream = undefined;
+    this.currentStream = this.nextStream = this.homeStream = undefined;
     clearInterval(this.tickTimer);
     for (const stream of this.streams) stream.link.close();
     this.streams.clear();
@@ -149,6 +159,16 @@ export class BrokerConnection {
 
   private handleFrame(stream: Stream, frame: ServerFrame): void {
     stream.silentTickCount = 0;
+    if (stream === this.homeStream) {
+      if (!this.isAwayFromHome() || frame.goAway || frame.problem) {
+        this.closeStream(stream, "it is not needed");
+        return;
+      }
+      this.addressIndex = this.homeAddressIndex;
+      this.nextStream = stream;
+      this.homeStream = undefined;
+    }
+    if (stream === this.nextStream) this.switchToNextStream();
     if (stream === this.currentStream && !this.isReady && !frame.goAway && !frame.problem) {
       this.isReady = true;
       this.latestFailure = "";
@@ -168,7 +188,32 @@ export class BrokerConnection {
       this.handleRefusal(stream, frame.problem);
       return;
     }
-    if (frame.goAway && stream === this.currentStream) this.replaceCurrentStream();
+    if (frame.goAway && stream === this.currentStream) this.handleGoAway();
+    this.closeIfUnused(stream);
+  }
+
+  private handleGoAway(): void {
+    if (this.nextStream) return;
+    if (this.isReady && this.connectCount < this.settings.addresses.length) {
+      this.selectNextAddress();
+      this.connectCount++;
+      this.nextStream = this.createStream(this.addressIndex);
+    } else {
+      this.replaceCurrentStream();
+    }
+  }
+
+  private switchToNextStream(): void {
+    const previousStream = this.currentStream;
+    this.currentStream = this.nextStream;
+    this.nextStream = undefined;
+    this.isReady = false;
+    this.failingTickCount = -1;
+    this.observer?.onStreamEnded();
+    if (previousStream) this.closeIfUnused(previousStream);
+  }
+
+  private closeIfUnused(stream: Stream): void {
     if (stream !== this.currentStream && stream.exchangesById.size === 0) this.closeStream(stream, "it is stopping");
   }
 
@@ -187,6 +232,8 @@ export class BrokerConnection {
   private closeStream(stream: Stream, reason: string): void {
     if (!this.streams.delete(stream)) return;
     stream.link.close();
+    if (stream === this.homeStream) this.homeStream = undefined;
+    if (this.nextStream && (stream === this.nextStream || stream === this.currentStream)) this.switchToNextStream();
     if (stream === this.currentStream) {
       if (!this.latestFailure) this.settings.warn(`No connection to broker ${stream.address}: ${reason}; reconnecting`);
       this.latestFailure = `; ${stream.address}: ${reason}`;
@@ -201,11 +248,8 @@ export class BrokerConnection {
     this.currentStream = undefined;
     this.isReady = false;
     this.failingTickCount = -1;
-    const addressCount = this.settings.addresses.length;
-    // The first choice is random, so that the clients of a stopped broker spread over all others.
-    const step = this.connectCount === 0 && addressCount > 1 ? randomInt(1, addressCount) : 1;
-    this.addressIndex = (this.addressIndex + step) % addressCount;
-    const roundCount = Math.floor(this.connectCount / addressCount);
+    this.selectNextAddress();
+    const roundCount = Math.floor(this.connectCount / this.settings.addresses.length);
     if (roundCount === 0) {
       this.openStream();
     } else {
@@ -215,21 +259,32 @@ export class BrokerConnection {
     this.observer?.onStreamEnded();
   }
 
+  /** The first choice is random, so that the clients of a stopped broker spread over all others. */
+  private selectNextAddress(): void {
+    const addressCount = this.settings.addresses.length;
+    const step = this.connectCount === 0 && addressCount > 1 ? randomInt(1, addressCount) : 1;
+    this.addressIndex = (this.addressIndex + step) % addressCount;
+  }
+
   private openStream(): void {
     if (this.isClosed) return;
     this.connectCount++;
-    const address = this.settings.addresses[this.addressIndex];
+    this.currentStream = this.createStream(this.addressIndex);
+  }
+
+  private createStream(addressIndex: number): Stream {
+    const address = this.settings.addresses[addressIndex];
     const link = this.openLink(address, {
       onFrame: (frame) => this.handleFrame(stream, frame),
       onClosed: (reason) => this.closeStream(stream, reason),
     });
     const stream: Stream = { address, link, exchangesById: new Map(), silentTickCount: 0 };
-    this.currentStream = stream;
     this.streams.add(stream);
+    return stream;
   }
 
   private runTick(): void {
-    if (this.isReady) this.connectCount = 0;
+    if (this.isReady && !this.nextStream) this.connectCount = 0;
     const nowMillis = getTimeMillis();
     for (const stream of [...this.streams]) this.checkStream(stream, nowMillis);
     const exchanges = this.unsentExchanges;
@@ -238,7 +293,21 @@ export class BrokerConnection {
       const detail = `no broker was reachable at ${this.settings.addresses.join(",")}${this.latestFailure}`;
       exchange.onResponse(createProblemResponse("UNAVAILABLE", detail), false);
     }
-    if (!this.isClosed) this.observer?.onTick();
+    if (this.isClosed) return;
+    if (this.isAwayFromHome() && !this.homeStream) this.countTickBeforeReturn();
+    this.observer?.onTick();
+  }
+
+  private isAwayFromHome(): boolean {
+    return this.isReady && !this.nextStream && this.addressIndex !== this.homeAddressIndex;
+  }
+
+  private countTickBeforeReturn(): void {
+    if (this.remainingTicksBeforeReturn === 0) {
+      this.remainingTicksBeforeReturn = randomInt(MIN_TICKS_BEFORE_RETURN, 2 * MIN_TICKS_BEFORE_RETURN);
+    } else if (--this.remainingTicksBeforeReturn === 0) {
+      this.homeStream = this.createStream(this.homeAddressIndex);
+    }
   }
 
   private checkStream(stream: Stream, nowMillis: number): void {
@@ -248,12 +317,15 @@ export class BrokerConnection {
       exchange.onResponse(createProblemResponse("OUTCOME_UNKNOWN", detail), false);
     }
     const isCurrent = stream === this.currentStream;
-    const maxSilentTicks = isCurrent && !this.isReady ? MAX_CONNECTING_TICKS : MAX_SILENT_TICKS;
+    const isConnecting = (isCurrent && !this.isReady) || stream === this.nextStream;
+    const maxSilentTicks = isConnecting ? MAX_CONNECTING_TICKS : MAX_SILENT_TICKS;
     const isFailing = isCurrent && this.settings.addresses.length > 1 && this.failingTickCount >= 0;
     if (++stream.silentTickCount > maxSilentTicks) {
       this.closeStream(stream, `it sent nothing for ${maxSilentTicks * TICK_MILLIS} ms`);
     } else if (isFailing && ++this.failingTickCount > MAX_FAILING_TICKS) {
       this.closeStream(stream, `it served no request for ${MAX_FAILING_TICKS * TICK_MILLIS} ms`);
+      // This broker accepts streams, so a return to it would succeed while it still serves nothing.
+      if (stream.address === this.settings.addresses[this.homeAddressIndex]) this.homeAddressIndex = this.addressIndex;
     }
   }
 }

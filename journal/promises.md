@@ -94,7 +94,7 @@ No way to lose, duplicate or reorder a task was found.
 | Placement, learned replica addresses, election timeout | Does safety depend on them? | No. Leases and quorums do not read them. |
 | Raft queues on the event loop | Can the library wait for its log queue while it holds the lock that the loop needs? | No. Its four waits release the lock first, and votes run on workers. |
 
-A gRPC client that cancels a unary call makes Armeria log a warning with a stack trace, at most once in 10 s. That is not fixed.
+A gRPC client that cancels a unary call makes Armeria log a warning with a stack trace, at most once in 10 s. So did a reset HTTP/2 upload. `HttpProblems` now leaves both out.
 
 ## Changed tests
 

@@ -12,6 +12,7 @@ import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
@@ -19,6 +20,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
+import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Renders every HTTP error, including Armeria's own, as an RFC 9457 problem document. */
@@ -63,7 +65,13 @@ final class HttpProblems implements ServerErrorHandler {
     /** Returns null to let Armeria choose a status, which it then passes to {@link #renderStatus}. */
     @Override
     public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
-        if (!(Exceptions.peel(cause) instanceof ApiException refusal)) return null;
+        Throwable peeled = Exceptions.peel(cause);
+        // A client may cancel its call or reset its stream at any time.
+        if (peeled instanceof ClosedStreamException
+                || Status.fromThrowable(peeled).getCode() == Status.Code.CANCELLED) {
+            context.setShouldReportUnloggedExceptions(false);
+        }
+        if (!(peeled instanceof ApiException refusal)) return null;
         // A refusal is the client's error, and its detail quotes the request, so it stays out of the log.
         context.setShouldReportUnloggedExceptions(false);
         MediaType contentType = context.request().contentType();

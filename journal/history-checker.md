@@ -98,3 +98,22 @@ A fourth such run also stopped workers gracefully during an outage, and left 1,4
 worker that shuts down while it has no connection exits at once, and so never claims or releases the hand-outs that were
 lost with its stream. Their keys then wait for the lease to expire, as after a worker's crash. That delays tasks and
 breaks no guarantee.
+
+## Operations that need a queue of their own
+
+Search, listings, repairs by filter, rate limits, labels, deduplication and deletion have no predictable answer on a queue that thousands of tasks
+pass through, and a rule that allows every answer cannot fail. They run in scripted scenarios on private queues instead, beside the load and under
+the same faults. A run of 60 s completed 182 scenarios.
+
+Eight defects were planted in one build, and run for 12 s. No scenario passed.
+
+| Defect | Reported as |
+|---|---|
+| `runAt` is ignored | `EARLY_HAND_OUT` in the main load |
+| The rate limit is ignored | `EARLY_HAND_OUT`: 25 hand-outs above the limit |
+| A dry run repairs | `WRONG_STATUS` |
+| Search finds no task | `WRONG_STATUS` |
+| A copy of a change applies again | `WRONG_STATUS` |
+| The deduplication window is 0 | `DUPLICATED_TASK` |
+| A leased task is cancelled without `allowLeased` | `CONCURRENT_LEASE` |
+| A key's batch is split | An operation that never ends: the SDK reports a partly applied batch as `OUTCOME_UNKNOWN` |

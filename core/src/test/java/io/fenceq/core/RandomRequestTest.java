@@ -24,8 +24,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Whatever a client sends, the core answers once and keeps running: an exception in the core stops the broker. */
 class RandomRequestTest {
     private static final int REQUEST_COUNT = 3_000;
-    private static final List<String> TEXTS =
-            List.of("", "*", "q*", "0", "-1", "0-0", "-1-0", "7-1", "9223372036854775807", "\0", "é".repeat(600));
+    private static final List<String> TEXTS = List.of(
+            "",
+            "*",
+            "q*",
+            "0",
+            "-1",
+            "0-0",
+            "-1-0",
+            "7-1",
+            "0-5-3",
+            "0-1-9",
+            "9223372036854775807",
+            "\0",
+            "é".repeat(600));
     private static final List<Long> NUMBERS =
             List.of(0L, 1L, 2L, 100L, 1_000L, 10_000L, -1L, (long) Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
     private static final List<Double> FRACTIONS =

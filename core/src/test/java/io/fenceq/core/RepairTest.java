@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
+    private static final int MAX_REPAIRED_TASKS = 2_000;
+
     private final SingleBroker broker = new SingleBroker();
 
     @Test
@@ -141,6 +143,30 @@ class RepairTest {
     }
 
     @Test
+    void doesNotCancelTheSuccessorsThatAnEarlierPageReleased() {
+        broker.createQueue("q", "");
+        for (int position = 1; position <= 3; position++) {
+            for (String key : List.of("a", "b", "c")) broker.enqueueTasks("q", key, key + "-" + position);
+        }
+        String filter = "action: CANCEL successors: RELEASE_SUCCESSORS state: READY page_size: 2";
+
+        assertEquals(List.of("a-1", "b-1", "c-1"), repairAll(filter + " dry_run: true"));
+        assertEquals(List.of("a-1", "b-1", "c-1"), repairAll(filter, broker::restart));
+        assertEquals(List.of("a-2", "b-2", "c-2"), repairAll(filter));
+    }
+
+    @Test
+    void redrivesEachTaskOnceAlthoughItIsDeadLetteredAgainBeforeTheLastPage() {
+        broker.createQueue("q", "dead_letter: true");
+        for (String key : List.of("a", "b", "c")) broker.enqueueTasks("q", key, key);
+        Runnable failReadyTasks = () -> broker.leaseTasks().forEach(task -> broker.failTask(task, "permanent: true"));
+        failReadyTasks.run();
+
+        assertEquals(
+                List.of("a", "b", "c"), repairAll("action: REDRIVE state: DEAD_LETTERED page_size: 1", failReadyTasks));
+    }
+
+    @Test
     void pausesOneKeyAcrossTakeover() {
         broker.createQueue("q", "");
         broker.enqueueTasks("q", "a", "a-1", "a-2", "a-3");
@@ -167,8 +193,12 @@ class RepairTest {
                 .getGetOrderingKey();
     }
 
-    /** Returns the sorted task keys of all pages. */
     private List<String> repairAll(String fields) {
+        return repairAll(fields, () -> {});
+    }
+
+    /** Returns the sorted task keys of all pages. */
+    private List<String> repairAll(String fields, Runnable afterPage) {
         List<String> taskKeys = new ArrayList<>();
         String token = "";
         do {
@@ -178,6 +208,8 @@ class RepairTest {
                 if (!result.hasProblem()) taskKeys.add(result.getTask().getTaskKey());
             }
             token = page.getNextPageToken();
+            afterPage.run();
+            assertTrue(taskKeys.size() <= MAX_REPAIRED_TASKS, "the repair does not end");
         } while (!token.isEmpty());
         return taskKeys.stream().sorted().toList();
     }

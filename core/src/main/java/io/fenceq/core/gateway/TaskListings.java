@@ -39,19 +39,30 @@ final class TaskListings {
         this.taskRequests = taskRequests;
     }
 
-    /** A page token is "partition-lastTaskId". */
     void listTasks(Call call, ListTasksRequest listing) {
-        String[] token = (listing.getPageToken().isEmpty() ? "0-0" : listing.getPageToken()).split("-", 2);
+        listTasks(call, listing, false);
+    }
+
+    /** A page token is "partition-lastTaskId", and within a partition of a repair "partition-lastTaskId-snapshotId". */
+    private void listTasks(Call call, ListTasksRequest listing, boolean isRepair) {
+        String[] token =
+                (listing.getPageToken().isEmpty() ? "0-0" : listing.getPageToken()).split("-", isRepair ? 3 : 2);
         Integer partition = Ints.tryParse(token[0]);
-        long afterTaskId = token.length == 2 ? Paging.parseTaskId(token[1]) : -1;
+        long afterTaskId = token.length >= 2 ? Paging.parseTaskId(token[1]) : -1;
+        long snapshotId = token.length == 3 ? Paging.parseTaskId(token[2]) : 0;
         directory.resolve(call, listing.getQueue(), route -> {
-            if (partition == null || partition >= route.partitionCount() || afterTaskId < 0) {
+            if (partition == null
+                    || partition >= route.partitionCount()
+                    || afterTaskId < 0
+                    || snapshotId < 0
+                    || (snapshotId != 0 && snapshotId <= afterTaskId)) {
                 call.fail(
                         ErrorCode.INVALID_ARGUMENT, "pageToken=" + listing.getPageToken() + " is not of this listing");
             } else {
                 int endPartition = Math.min(route.partitionCount(), partition + MAX_PARTITIONS_PER_PAGE);
-                scanPartitions(
-                        call, listing, route, partition, endPartition, afterTaskId, ListTasksResponse.newBuilder());
+                var scan = ScanTasks.newBuilder().setState(listing.getState()).setAfterTaskId(afterTaskId);
+                if (isRepair) scan.setSnapshotId(snapshotId);
+                scanPartitions(call, listing, route, partition, endPartition, scan, ListTasksResponse.newBuilder());
             }
         });
     }
@@ -77,32 +88,34 @@ final class TaskListings {
             QueueRoute route,
             int partition,
             int endPartition,
-            long afterTaskId,
+            ScanTasks.Builder scan,
             ListTasksResponse.Builder page) {
         int pageSize = Paging.getPageSize(listing.getPageSize());
-        var scan = ScanTasks.newBuilder()
-                .setState(listing.getState())
-                .setAfterTaskId(afterTaskId)
-                .setPageSize(pageSize - page.getTasksCount());
+        scan.setPageSize(pageSize - page.getTasksCount());
+        boolean isRepair = scan.hasSnapshotId();
         var request = ShardRequest.newBuilder()
                 .setShard(route.getShard(partition))
                 .addQueueIds(route.queueId())
                 .setScanTasks(scan);
-        directory.callPartition(call, List.of(route.name()), request, () -> listTasks(call, listing), response -> {
-            ListTasksResponse scanned = response.getResponse().getListTasks();
-            page.addAllTasks(scanned.getTasksList());
-            int next = partition + 1;
-            boolean isFull = page.getTasksCount() == pageSize || page.build().getSerializedSize() >= MAX_PAGE_BYTES;
-            if (!scanned.getNextPageToken().isEmpty()) {
-                page.setNextPageToken(partition + "-" + scanned.getNextPageToken());
-            } else if (next < endPartition && !isFull) {
-                scanPartitions(call, listing, route, next, endPartition, 0, page);
-                return;
-            } else if (next < route.partitionCount()) {
-                page.setNextPageToken(next + "-0");
-            }
-            call.reply(Response.newBuilder().setListTasks(page));
-        });
+        directory.callPartition(
+                call, List.of(route.name()), request, () -> listTasks(call, listing, isRepair), response -> {
+                    ListTasksResponse scanned = response.getResponse().getListTasks();
+                    page.addAllTasks(scanned.getTasksList());
+                    int next = partition + 1;
+                    boolean isFull =
+                            page.getTasksCount() == pageSize || page.build().getSerializedSize() >= MAX_PAGE_BYTES;
+                    if (!scanned.getNextPageToken().isEmpty()) {
+                        page.setNextPageToken(partition + "-" + scanned.getNextPageToken()
+                                + (isRepair ? "-" + response.getSnapshotId() : ""));
+                    } else if (next < endPartition && !isFull) {
+                        if (isRepair) scan.setSnapshotId(0);
+                        scanPartitions(call, listing, route, next, endPartition, scan.clearAfterTaskId(), page);
+                        return;
+                    } else if (next < route.partitionCount()) {
+                        page.setNextPageToken(next + "-0");
+                    }
+                    call.reply(Response.newBuilder().setListTasks(page));
+                });
     }
 
     /** Reads one page: of the ordering key's tasks if the filter names a key that can hold them, else of the state's. */
@@ -141,7 +154,8 @@ final class TaskListings {
                             .setState(repair.getState())
                             .setPageSize(pageSize)
                             .setPageToken(repair.getPageToken())
-                            .build());
+                            .build(),
+                    /* isRepair= */ true);
         }
     }
 

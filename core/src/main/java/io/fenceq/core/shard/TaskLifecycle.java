@@ -138,6 +138,8 @@ final class TaskLifecycle {
     void cancelTask(TaskRow task, String reason, String actor) {
         if (task.record.outcome == Outcome.OPEN) task.record.outcome = Outcome.CLOSED;
         addEvent(task, createEvent(TaskEvent.Type.CANCELLED, reason).setActor(actor));
+        KeyRow key = findKey(task);
+        if (key != null && isCurrent(key, task)) key.record.setReleaseId(shard.tenure.allocateTaskId());
         retire(task, TaskState.CANCELLED);
     }
 
@@ -262,7 +264,7 @@ final class TaskLifecycle {
         if (task.record.isSuccessor) {
             key.removeSuccessor(task);
         } else if (isCurrent(key, task) && key.record.getSuccessorCount() == 0) {
-            key.record.clearCurrentTaskRow().clearCurrentTaskId();
+            key.record.clearCurrentTaskRow().clearCurrentTaskId().clearReleaseId();
             key.markChanged();
         } else if (isCurrent(key, task)) {
             ByteString successorRow =

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import com.google.common.reflect.Reflection;
 import io.fenceq.broker.Broker;
 import io.fenceq.broker.BrokerConfig;
 import io.fenceq.broker.BrokerSecurity;
@@ -16,41 +17,58 @@ import io.fenceq.client.FenceqClient;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.Worker;
 import io.fenceq.client.WorkerOptions;
+import io.fenceq.store.Member;
+import io.fenceq.store.Store;
 import io.fenceq.store.testing.InMemoryCluster;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
 /**
  * Runs tasks through a private cluster in this process, so that a broker's code is loaded and compiled before the broker
  * joins. That cluster listens on loopback and stores in memory. See journal/warm-up.md.
+ *
+ * <p>Its broker is replaced again and again under load. The compiler omits branches that have never run, and the first
+ * real hand-over would otherwise send the hottest methods back to the interpreter. See journal/failover.md.
  */
 final class BrokerWarmUp {
     private static final int SHARD_COUNT = 16;
     private static final int QUEUE_COUNT = 32;
     private static final int HOT_KEY_COUNT = 100;
-    private static final int WORKER_COUNT = 8;
-    private static final int WORKER_SLOT_COUNT = 8;
-    private static final int MAX_UNFINISHED_TASKS = 64;
-    private static final long POLL_MILLIS = 100;
+    private static final int WORKER_COUNT = 4;
+    private static final int WORKER_SLOT_COUNT = 32;
+    private static final int MAX_UNFINISHED_TASKS = 256;
+    private static final long POLL_MILLIS = 10;
     private static final byte[] PAYLOAD = new byte[256];
 
     /** The store retains each task key, so the heap limits the number of tasks. */
     private static final long HEAP_BYTES_PER_TASK = 8192;
 
-    /** Workers are replaced this many times, which runs the code for new streams and for lease notices. */
-    private static final int ROUND_COUNT = 8;
+    /** How long two brokers share the load. It exceeds the standby time of a new broker. */
+    private static final Duration OVERLAP = Duration.ofMillis(300);
+
+    /** One task in this many runs long enough for its lease to outlast a tenure, and one is enqueued twice. */
+    private static final int RARE_TASK_INTERVAL = 32;
+
+    private static final Executor SLOW_HANDLER_EXECUTOR =
+            CompletableFuture.delayedExecutor(20, MILLISECONDS, Runnable::run);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
     private final InMemoryCluster store = new InMemoryCluster(SHARD_COUNT);
     private final Semaphore taskPermits = new Semaphore(MAX_UNFINISHED_TASKS);
     private final AtomicInteger handledCount = new AtomicInteger();
     private final long maxTaskCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK;
+    private final List<Worker> workers = new ArrayList<>();
+    private final List<FenceqClient> clients = new ArrayList<>();
+    private int brokerCount;
     private int taskCount;
 
     private BrokerWarmUp() {}
@@ -77,64 +95,97 @@ final class BrokerWarmUp {
     }
 
     private void runCluster(Duration duration) throws IOException, InterruptedException {
-        try (ClientResources resources = ClientResources.create(1);
-                Broker first = startBroker("warm-up-0");
-                FenceqClient producer = connect(first, resources)) {
-            for (int index = 0; index < QUEUE_COUNT; index++) {
-                producer.createQueue(getQueueName(index), getQueueName(index));
-            }
-            // The second broker takes over shards that have tasks.
-            while (taskPermits.tryAcquire()) enqueueTask(producer).join();
-            try (Broker second = startBroker("warm-up-1");
-                    FenceqClient consumer = connect(second, resources)) {
-                for (int round = 0; round < ROUND_COUNT; round++) {
-                    runRound(List.of(producer, consumer), duration.dividedBy(ROUND_COUNT));
-                }
-            }
-        }
-    }
-
-    private void runRound(List<FenceqClient> clients, Duration duration) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
-        ArrayDeque<Worker> workers = new ArrayDeque<>();
-        for (int index = 0; index < WORKER_COUNT; index++) {
-            var options = WorkerOptions.getDefaults().withConcurrency(WORKER_SLOT_COUNT);
-            workers.add(clients.get(index % 2).startAsyncWorker(List.of("q*"), options, task -> {
-                handledCount.incrementAndGet();
-                taskPermits.release();
-                return CompletableFuture.completedFuture(null);
-            }));
-        }
-        while (System.nanoTime() - deadlineNanos < 0 && taskCount < maxTaskCount) {
-            if (taskPermits.tryAcquire(POLL_MILLIS, MILLISECONDS)) {
-                var unused = enqueueTask(clients.get(taskCount % 2));
+        try (ClientResources resources = ClientResources.create(1)) {
+            Broker broker = startBroker();
+            try {
+                FenceqClient client = connect(resources, broker);
+                for (int index = 0; index < QUEUE_COUNT; index++) {
+                    client.createQueue(getQueueName(index), getQueueName(index));
+                }
+                do {
+                    Broker previous = broker;
+                    broker = startBroker();
+                    replaceBroker(previous, connect(resources, previous, broker));
+                } while (System.nanoTime() - deadlineNanos < 0 && taskCount < maxTaskCount);
+            } finally {
+                workers.forEach(Worker::abort);
+                clients.forEach(FenceqClient::close);
+                broker.close();
             }
         }
-        CompletableFuture.allOf(workers.stream().map(Worker::shutdown).toArray(CompletableFuture[]::new))
-                .join();
     }
 
-    private CompletableFuture<?> enqueueTask(FenceqClient client) {
+    /** Runs tasks while another broker takes its share of the shards, and while {@code broker} stops. */
+    private void replaceBroker(Broker broker, FenceqClient client) throws InterruptedException {
+        int firstWorkerIndex = workers.size();
+        var options = WorkerOptions.getDefaults().withConcurrency(WORKER_SLOT_COUNT);
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            workers.add(client.startAsyncWorker(List.of("q*"), options, task -> handleTask()));
+        }
+        Executor stopExecutor = CompletableFuture.delayedExecutor(
+                OVERLAP.toMillis(), MILLISECONDS, action -> new Thread(action, "fenceq-warm-up").start());
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(broker::close, stopExecutor);
+        while (!stopped.isDone()) {
+            if (taskPermits.tryAcquire(POLL_MILLIS, MILLISECONDS) && taskCount < maxTaskCount) enqueueTask(client);
+        }
+        stopped.join();
+        for (Worker worker : workers.subList(firstWorkerIndex, workers.size())) {
+            var unused = worker.shutdown();
+        }
+    }
+
+    private CompletableFuture<?> handleTask() {
+        taskPermits.release();
+        return handledCount.incrementAndGet() % RARE_TASK_INTERVAL == 0
+                ? CompletableFuture.runAsync(() -> {}, SLOW_HANDLER_EXECUTOR)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private void enqueueTask(FenceqClient client) {
         int index = taskCount++;
         int key = index % 3 == 0 ? index % HOT_KEY_COUNT : index;
-        return client.enqueueTaskAsync(
-                getQueueName(key % QUEUE_COUNT),
-                TaskRequest.of("task-" + index, PAYLOAD).withOrderingKey("key-" + key));
+        TaskRequest task = TaskRequest.of("task-" + index, PAYLOAD).withOrderingKey("key-" + key);
+        for (int count = index % RARE_TASK_INTERVAL == 0 ? 2 : 1; count > 0; count--) {
+            var unused = client.enqueueTaskAsync(getQueueName(key % QUEUE_COUNT), task);
+        }
     }
 
-    private Broker startBroker(String name) throws IOException {
+    private Broker startBroker() throws IOException {
         var config = new BrokerConfig(
-                name, "127.0.0.1:0", "127.0.0.1:0", null, 1, BrokerConfig.getDefaultBufferBudgetBytes());
+                "warm-up-" + brokerCount++,
+                "127.0.0.1:0",
+                "127.0.0.1:0",
+                null,
+                1,
+                BrokerConfig.getDefaultBufferBudgetBytes());
         return Broker.start(
                 config,
                 BrokerSecurity.NONE,
-                eventLoop -> CompletableFuture.completedFuture(store.connect(eventLoop)),
+                eventLoop -> CompletableFuture.completedFuture(hideLoad(store.connect(eventLoop))),
                 NodeRunner::haltProcess);
     }
 
-    private static FenceqClient connect(Broker broker, ClientResources resources) {
-        return FenceqClient.connect(
-                ClientOptions.of(List.of(broker.getHttpAddress())).withResources(resources));
+    /** Brokers that know each other's load move their shards in steps, which takes seconds. */
+    private static Store hideLoad(Store store) {
+        return Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
+            if (arguments != null && arguments[0] instanceof Member self) {
+                arguments[0] = new Member(
+                        self.name(), self.incarnation(), self.peerAddress(), self.httpAddress(), self.isDraining());
+            }
+            return method.invoke(store, arguments);
+        });
+    }
+
+    /** Returns a client that starts at the first of {@code brokers}. */
+    private FenceqClient connect(ClientResources resources, Broker... brokers) {
+        List<String> addresses = Stream.of(brokers).map(Broker::getHttpAddress).toList();
+        FenceqClient client = FenceqClient.connect(ClientOptions.of(addresses)
+                .withPreferredAddress(addresses.get(0))
+                .withCallTimeout(CALL_TIMEOUT)
+                .withResources(resources));
+        clients.add(client);
+        return client;
     }
 
     private static String getQueueName(int index) {

@@ -51,7 +51,7 @@ final class BrokerConnection {
     /** Silence is counted in ticks, not in time, so a pause of this process counts as one tick. */
     private static final long TICK_MILLIS = 250;
 
-    private static final int MAX_SILENT_TICKS = 5;
+    private static final int MAX_SILENT_TICKS = 4;
     private static final int MAX_CONNECTING_TICKS = 12;
 
     /** A broker that has answered only with retryable problems for this long may be cut off from the store. */

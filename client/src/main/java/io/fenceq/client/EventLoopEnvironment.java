@@ -5,7 +5,7 @@ import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ServerFrame;
-import io.grpc.ManagedChannel;
+import io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -57,7 +57,7 @@ final class EventLoopEnvironment implements ClientEnvironment {
     public Link<ClientFrame> connect(String address, LinkListener<ServerFrame> listener) {
         HostAndPort broker = HostAndPort.fromString(address);
         // One channel per stream: BrokerConnection decides when and where to reconnect, not gRPC.
-        ManagedChannel channel = security.configureChannel(
+        NettyChannelBuilder builder = security.configureChannel(
                         NettyChannelBuilder.forAddress(broker.getHost(), broker.getPort()))
                 .eventLoopGroup(eventLoop)
                 .channelType(NioSocketChannel.class)
@@ -68,8 +68,10 @@ final class EventLoopEnvironment implements ClientEnvironment {
                 // By default gRPC follows https.proxyHost, which would show tasks and tokens to that proxy.
                 .proxyDetector(target -> null)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-                .maxInboundMessageSize(MAX_INBOUND_FRAME_BYTES)
-                .build();
-        return GrpcLink.open(channel, security.createMetadata(), this, listener);
+                .maxInboundMessageSize(MAX_INBOUND_FRAME_BYTES);
+        // Each would search the class path for OpenCensus, under a lock, whenever a connection opens.
+        InternalNettyChannelBuilder.setStatsEnabled(builder, false);
+        InternalNettyChannelBuilder.setTracingEnabled(builder, false);
+        return GrpcLink.open(builder.build(), security.createMetadata(), this, listener);
     }
 }

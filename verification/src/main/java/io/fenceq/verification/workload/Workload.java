@@ -163,6 +163,8 @@ public record Workload(
         checkRange("the generator count", generatorCount, 1, Math.min(groupCount, workers.count()));
         int queueCount = groupCount / generatorCount * queues.countPerGroup();
         int workerCount = workers.count() / generatorCount;
+        // Pools keep their size: a small pool runs out of slots at a utilization at which a large one does not.
+        int poolCount = (workers.poolCount() + generatorCount - 1) / generatorCount;
         return withSizes(
                 ratePerSecond / generatorCount,
                 new Queues(
@@ -177,7 +179,7 @@ public record Workload(
                 new Workers(
                         workerCount,
                         workers.slotCount(),
-                        Math.min(workers.poolCount(), Math.min(workerCount, queueCount)),
+                        Math.min(poolCount, Math.min(workerCount, queueCount)),
                         workers.handlerMeanMillis(),
                         workers.handlerSigma(),
                         workers.slowFraction(),

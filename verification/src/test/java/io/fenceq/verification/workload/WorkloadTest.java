@@ -70,6 +70,7 @@ class WorkloadTest {
         assertEquals(10_000, share.queues().count());
         assertEquals(2_500, share.keys().hotCount());
         assertEquals(1_500, share.workers().count());
+        assertEquals(5, share.workers().poolCount());
     }
 
     @Test

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes the Raft library's events to the state machine, on the group's apply thread. */
+/** Passes the Raft library's events to the state machine, one at a time; see {@link LibraryQueue}. */
 final class EntryApplier<R> extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(EntryApplier.class);
 

@@ -24,7 +24,6 @@ record GroupContext(
         EventLoop eventLoop,
         ExecutorService workers,
         Consumer<Throwable> onFatalError) {
-
     Path getDirectory() {
         return options.directory().resolve("group-" + group);
     }
@@ -68,7 +67,8 @@ record GroupContext(
         }
     }
 
-    private static boolean tryExecute(Executor executor, Runnable task) {
+    /** Returns false if {@code executor} rejects the task. */
+    static boolean tryExecute(Executor executor, Runnable task) {
         try {
             executor.execute(task);
             return true;

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Packs commands into log entries, on the event loop. An idle group appends a command within the same loop iteration.
  * A busy group starts one entry per {@link #MIN_ENTRY_INTERVAL_NANOS}, or one whenever it is full, because an entry costs
- * an fsync and several thread wake-ups on every replica, whatever its size. See journal/raft-library.md.
+ * an fsync and several thread wake-ups on every replica, whatever its size. See journal/commit-path.md.
  *
  * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands.
  */
@@ -24,7 +24,7 @@ final class ProposalBatcher<R> {
     static final byte CHECKSUM_ENTRY = 2;
 
     private static final int MAX_ENTRIES_IN_FLIGHT = 3;
-    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -42,6 +42,7 @@ final class ProposalBatcher<R> {
     private boolean isTimerRunning;
     private long waitingBytes;
     private int entriesInFlight;
+    private volatile long bytesInFlight;
     private long nextEntryNanos = System.nanoTime();
 
     ProposalBatcher(GroupContext context, Leadership leadership, Consumer<Task> appender) {
@@ -81,6 +82,11 @@ final class ProposalBatcher<R> {
         startIntervalTimer();
     }
 
+    /** Returns the size of the entries that are appended and not yet applied. May be called on any thread. */
+    long getBytesInFlight() {
+        return bytesInFlight;
+    }
+
     private boolean canAppend() {
         return !waitingProposals.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT;
     }
@@ -113,13 +119,14 @@ final class ProposalBatcher<R> {
             commandCount++;
         }
         ByteBuffer entry = ByteBuffer.allocate(entryBytes).put(COMMANDS_ENTRY);
-        Batch batch = new Batch(commandCount);
+        Batch batch = new Batch(commandCount, entryBytes);
         for (int i = 0; i < commandCount; i++) {
             Proposal<R> proposal = removeProposal();
             entry.putInt(proposal.command().remaining()).put(proposal.command().duplicate());
             batch.callbacks.add(proposal.callback());
         }
         entriesInFlight++;
+        bytesInFlight = getBytesInFlight() + entryBytes;
         nextEntryNanos = System.nanoTime() + MIN_ENTRY_INTERVAL_NANOS;
         appender.accept(new Task(entry.flip(), batch, leadership.getTerm()));
     }
@@ -134,8 +141,10 @@ final class ProposalBatcher<R> {
     final class Batch implements Closure {
         private final List<ProposalCallback<R>> callbacks;
         private final List<R> results;
+        private final int entryBytes;
 
-        private Batch(int commandCount) {
+        private Batch(int commandCount, int entryBytes) {
+            this.entryBytes = entryBytes;
             callbacks = new ArrayList<>(commandCount);
             results = new ArrayList<>(commandCount);
         }
@@ -148,6 +157,7 @@ final class ProposalBatcher<R> {
         public void run(Status status) {
             context.runLater(() -> {
                 entriesInFlight--;
+                bytesInFlight = getBytesInFlight() - entryBytes;
                 appendEntries();
                 for (int i = 0; i < callbacks.size(); i++) {
                     if (status.isOk()) {

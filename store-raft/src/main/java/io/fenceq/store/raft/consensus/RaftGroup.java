@@ -31,6 +31,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
+    private static final int MAX_INLINE_APPLY_BYTES = 48 << 10;
+
     private record Running(RaftNode node, GroupMaintenance maintenance, MemberChanges memberChanges) {}
 
     private final GroupContext context;
@@ -75,6 +77,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             Running current = running;
             if (current != null) {
                 if (context.group() == 0) context.identity().saveMemberAddresses(getMemberAddresses());
+
                 current.maintenance().onTick();
                 current.memberChanges().onTick();
             }
@@ -91,13 +94,28 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                     new GroupMaintenance(context, node, recovery, network, leadership, checkpoints),
                     new MemberChanges(context, node, recovery, network, leadership));
             synchronized (leadership) {
-                node.start(new EntryApplier<>(context, storage, stateMachine, leadership, checksums));
+                node.start(
+                        new EntryApplier<>(context, storage, stateMachine, leadership, checksums),
+                        () -> canWriteOnEventLoop(storage.getLog()),
+                        this::canApplyOnEventLoop);
                 running = started;
             }
         };
         nodeStart = CompletableFuture.runAsync(
                 () -> start.runOrReport("Starting group " + context.group(), context.onFatalError()),
                 context.workers());
+    }
+
+    /** A follower's loop has nothing else to do during an fsync, unless it serves other groups. */
+    private boolean canWriteOnEventLoop(SegmentedLog log) {
+        return !isLeader() && context.options().groupCount() == 1 && !log.wasSlowRecently();
+    }
+
+    /** Larger entries are worth the hand-off, because the loop can serve reads meanwhile. */
+    private boolean canApplyOnEventLoop() {
+        return isLeader()
+                && batcher.getBytesInFlight() <= MAX_INLINE_APPLY_BYTES
+                && stateMachine.canApplyWithoutWaiting();
     }
 
     private void handleRequest(Peer sender, Message request, Consumer<Message> responder) {

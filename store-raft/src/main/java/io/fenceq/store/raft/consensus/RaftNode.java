@@ -12,12 +12,16 @@ import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Raft library's node for one group, and the gate that its requests pass in both directions. */
@@ -32,6 +36,8 @@ final class RaftNode {
     private final ElectionPolicy electionPolicy;
     private final EventLoopExecutor executor;
     private final NodeImpl node;
+
+    private final List<LibraryQueue> queues = new ArrayList<>();
     private long lastCommitNanos = System.nanoTime();
 
     RaftNode(GroupContext context, GroupStorage storage, Recovery recovery, PeerNetwork network) {
@@ -53,8 +59,14 @@ final class RaftNode {
     }
 
     /** Blocks, so call it outside the event loop. */
-    void start(EntryApplier<?> applier) throws IOException {
-        SnapshotStorage snapshots = new OnDemandSnapshots(context, storage, network);
+    void start(EntryApplier<?> applier, BooleanSupplier canWriteOnEventLoop, BooleanSupplier canApplyOnEventLoop)
+            throws IOException {
+        // The library asks for the snapshot storage between creating its queues and using them.
+        Supplier<SnapshotStorage> snapshots = () -> {
+            queues.add(new LibraryQueue(context, node, LibraryQueue.Kind.LOG, canWriteOnEventLoop));
+            queues.add(new LibraryQueue(context, node, LibraryQueue.Kind.APPLY, canApplyOnEventLoop));
+            return new OnDemandSnapshots(context, storage, network);
+        };
         RaftNodeOptions options = new RaftNodeOptions(context, storage, snapshots, this::sendRequest);
         options.setFsm(applier);
         if (!node.init(options)) {
@@ -140,6 +152,7 @@ final class RaftNode {
         executor.allowBlockingTasks();
         node.shutdown();
         node.join();
+        queues.forEach(LibraryQueue::close);
     }
 
     private static final class ResponseClosure extends RpcRequestClosure {

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.google.protobuf.Message;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Raft library's settings for one group, with fenceq's storage, transport and election timeout plugged in. */
@@ -27,14 +28,14 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
     private static final int QUEUE_CAPACITY = 4_096;
 
     private final GroupStorage storage;
-    private final SnapshotStorage snapshotStorage;
+    private final Supplier<SnapshotStorage> snapshotStorage;
     private final RaftRpcAdapter.RequestSender sender;
     private volatile @Nullable ElectionPolicy electionPolicy;
 
     RaftNodeOptions(
             GroupContext context,
             GroupStorage storage,
-            SnapshotStorage snapshotStorage,
+            Supplier<SnapshotStorage> snapshotStorage,
             RaftRpcAdapter.RequestSender sender) {
         this.storage = storage;
         this.snapshotStorage = snapshotStorage;
@@ -104,7 +105,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
 
     @Override
     public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-        return snapshotStorage;
+        return snapshotStorage.get();
     }
 
     @Override

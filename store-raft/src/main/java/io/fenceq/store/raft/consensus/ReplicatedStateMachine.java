@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The deterministic state of one Raft group on one replica. It keeps its own durable copy, which may lag behind the log.
  *
- * <p>The group's apply thread calls every method except {@link #saveCheckpoint}. An exception or a failed future stops
- * the replica.
+ * <p>One thread at a time, called the apply thread, calls every method except {@link #saveCheckpoint}. For small entries on a
+ * leader it is the event loop. An exception or a failed future stops the replica.
  *
  * @param <R> the result of a command
  */
@@ -26,6 +26,11 @@ public interface ReplicatedStateMachine<R> {
      */
     default long getConsistentIndex() {
         return getAppliedIndex();
+    }
+
+    /** Returns whether a small entry would be applied without waiting for the disk. Any thread may call it between entries. */
+    default boolean canApplyWithoutWaiting() {
+        return true;
     }
 
     /** Applies one command of the current entry. The bytes of {@code command} are on the heap and never change. */

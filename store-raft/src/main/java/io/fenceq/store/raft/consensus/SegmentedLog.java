@@ -16,12 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The durable log of one group, as a directory of {@link LogSegment} files. One thread writes; any thread reads. */
 final class SegmentedLog implements LogStorage, Closeable {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
+
+    private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Tuning tuning;
     private final Consumer<Throwable> onFatalError;
@@ -34,6 +38,8 @@ final class SegmentedLog implements LogStorage, Closeable {
 
     /** The last segment, once this process has created one. */
     private @Nullable LogSegment writableSegment;
+
+    private volatile long slowPeriodEndNanos = System.nanoTime();
 
     /** The last fsynced entry. Its term is 0 if the log is empty. */
     private volatile LogId lastId = new LogId(0, 0);
@@ -151,7 +157,16 @@ final class SegmentedLog implements LogStorage, Closeable {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
-        return runWrite(() -> writeEntries(entries)) ? entries.size() : 0;
+        long startNanos = System.nanoTime();
+        boolean isWritten = runWrite(() -> writeEntries(entries));
+        long endNanos = System.nanoTime();
+        if (endNanos - startNanos > SLOW_WRITE_NANOS) slowPeriodEndNanos = endNanos + SLOW_PERIOD_NANOS;
+        return isWritten ? entries.size() : 0;
+    }
+
+    /** Returns whether a write in the last seconds took as long as a heartbeat interval. */
+    boolean wasSlowRecently() {
+        return System.nanoTime() - slowPeriodEndNanos < 0;
     }
 
     private void writeEntries(List<LogEntry> entries) throws IOException {

@@ -112,6 +112,10 @@ final class GroupState implements AutoCloseable {
         return Math.max(appliedIndex, consistentIndex);
     }
 
+    boolean canApplyWithoutWaiting() {
+        return queue.hasSpareBuffer();
+    }
+
     WriteResult applyOperation(WriteOperation operation) {
         int shard = operation.shard();
         LeaseRecord lease = leases[shard];

@@ -96,6 +96,12 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     }
 
     @Override
+    public boolean canApplyWithoutWaiting() {
+        GroupState open = state;
+        return open != null && open.canApplyWithoutWaiting();
+    }
+
+    @Override
     public List<WriteResult> applyCommand(ByteBuffer command) {
         GroupState target = getState();
         List<WriteOperation> operations = WriteCodec.decodeRequest(Unpooled.wrappedBuffer(command));

@@ -118,6 +118,10 @@ final class WriteBehindQueue {
         if (endPosition > horizon.endPosition()) horizon = new Horizon(index, endPosition);
     }
 
+    boolean hasSpareBuffer() {
+        return spareBuffer.isDone();
+    }
+
     boolean isActiveBufferFull() {
         return activeBuffer.isNearlyFull();
     }

@@ -1,0 +1,144 @@
+package io.fenceq.store.raft.consensus;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.lmax.disruptor.EventHandler;
+import com.lmax.disruptor.RingBuffer;
+import com.lmax.disruptor.Sequence;
+import com.lmax.disruptor.SequenceBarrier;
+import com.lmax.disruptor.WaitStrategy;
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Replaces one of the Raft library's two internal queues, so that its events can run on the event loop. The library gives
+ * each queue a thread, which costs two wake-ups per entry. Events still run one at a time and in order, through the
+ * library's own handler; those that may take long still run on a thread.
+ *
+ * <p>The queues are private, so a release of the library that renames them fails here, in every test. See
+ * journal/commit-path.md.
+ */
+final class LibraryQueue implements WaitStrategy {
+    /**
+     * The library's names for one queue.
+     *
+     * @param frequentEventType the only type of event that may run on the event loop
+     */
+    record Kind(
+            String threadName, String ownerField, String queueField, String handlerClass, String frequentEventType) {
+        static final Kind LOG = new Kind("raft-log", "logManager", "diskQueue", "StableClosureEventHandler", "OTHER");
+        static final Kind APPLY = new Kind("raft-apply", "fsmCaller", "taskQueue", "ApplyTaskHandler", "COMMITTED");
+    }
+
+    private final GroupContext context;
+    private final Kind kind;
+    private final BooleanSupplier canRunOnEventLoop;
+    private final ExecutorService thread;
+    private final RingBuffer<Object> events;
+    private final EventHandler<Object> handler;
+    private final Field eventTypeField;
+    private final Sequence lastHandled = new Sequence();
+
+    /** True from the moment a batch is scheduled until it has run, which orders the batches of different threads. */
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+    /** Call it while {@code node} initializes: after it has created the queue, and before it uses it. */
+    @SuppressWarnings("unchecked") // The event classes are private.
+    LibraryQueue(GroupContext context, NodeImpl node, Kind kind, BooleanSupplier canRunOnEventLoop) {
+        this.context = context;
+        this.kind = kind;
+        this.canRunOnEventLoop = canRunOnEventLoop;
+        thread = Executors.newSingleThreadExecutor(Threads.createFactory(kind.threadName()));
+        try {
+            Object owner = findField(NodeImpl.class, kind.ownerField()).get(node);
+            Field queueField = findField(owner.getClass(), kind.queueField());
+            RingBuffer<Object> original = (RingBuffer<Object>) queueField.get(owner);
+            if (original.getCursor() != RingBuffer.INITIAL_CURSOR_VALUE)
+                throw new IllegalStateException(kind.queueField() + " is already in use");
+            long[] nextSlot = {0};
+            events = RingBuffer.createMultiProducer(() -> original.get(nextSlot[0]++), original.getBufferSize(), this);
+            events.addGatingSequences(lastHandled);
+            eventTypeField = findField(events.get(0).getClass(), "type");
+            Constructor<?> constructor = Class.forName(owner.getClass().getName() + "$" + kind.handlerClass())
+                    .getDeclaredConstructor(owner.getClass());
+            constructor.setAccessible(true);
+            handler = (EventHandler<Object>) constructor.newInstance(owner);
+            queueField.set(owner, events);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This release of the Raft library is not supported", e);
+        }
+    }
+
+    private static Field findField(Class<?> type, String name) throws NoSuchFieldException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    /** The ring buffer calls this after each event, on the publisher's thread, which may hold the library's locks. */
+    @Override
+    public void signalAllWhenBlocking() {
+        // The ring buffer publishes with a release store, which the read of isScheduled must not overtake.
+        VarHandle.fullFence();
+        while (hasEvent() && isScheduled.compareAndSet(false, true)) {
+            if (hasEvent()) {
+                scheduleBatch();
+                return;
+            }
+            isScheduled.set(false); // Another thread has run the event since the first check.
+        }
+    }
+
+    private boolean hasEvent() {
+        return events.isPublished(lastHandled.get() + 1);
+    }
+
+    private void scheduleBatch() {
+        if (isFrequentEvent(lastHandled.get() + 1) && canRunOnEventLoop.getAsBoolean()) {
+            context.runLater(() -> runBatch(/* isOnEventLoop= */ true));
+        } else {
+            GroupContext.tryExecute(thread, () -> runBatch(/* isOnEventLoop= */ false));
+        }
+    }
+
+    private boolean isFrequentEvent(long sequence) {
+        try {
+            return ((Enum<?>) eventTypeField.get(events.get(sequence))).name().equals(kind.frequentEventType());
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("The event type is not accessible", e);
+        }
+    }
+
+    private void runBatch(boolean isOnEventLoop) {
+        long first = lastHandled.get() + 1;
+        long last = first;
+        while (events.isPublished(last + 1) && (!isOnEventLoop || isFrequentEvent(last + 1))) last++;
+        for (long sequence = first; sequence <= last; sequence++) {
+            try {
+                handler.onEvent(events.get(sequence), sequence, sequence == last);
+            } catch (Throwable e) {
+                context.onFatalError()
+                        .accept(new IOException(
+                                "Group " + context.group() + " failed in " + kind.threadName() + ": " + e, e));
+            }
+        }
+        lastHandled.set(last);
+        isScheduled.set(false);
+        signalAllWhenBlocking();
+    }
+
+    @Override
+    public long waitFor(long sequence, Sequence cursor, Sequence dependentSequence, SequenceBarrier barrier) {
+        throw new UnsupportedOperationException("No thread waits for this queue");
+    }
+
+    /** Call it after the library's node has stopped. */
+    void close() {
+        Threads.stopExecutor(thread);
+    }
+}

@@ -25,6 +25,8 @@ final class RequestPipeline<O, R> {
     private static final long MAX_BACKOFF = 250 * MILLISECOND;
     private static final long DEADLINE_WITHOUT_BUDGET = 100 * MILLISECOND;
     private static final long MAX_LATE_LATENCY = 500 * MILLISECOND;
+    // Covers a GC pause or a slow fsync.
+    private static final long PIPELINED_DEADLINE_EXTENSION = 10 * MILLISECOND;
     private static final long NANOS_PER_BYTE = 10;
     // A large request is a sign of a saturated or cold store, which its resending would burden further.
     private static final long LARGE_REQUEST_BYTES = 32 << 10;
@@ -197,7 +199,15 @@ final class RequestPipeline<O, R> {
         if (!stalled.isEmpty()) stalled.removeIf(other -> other.number < request.number);
         consecutiveOverdueCount = 0;
         deadlineTimer.cancel();
-        for (Request<O, R> other : inFlight) deadlineTimer.scheduleBy(other.deadlineNanos);
+        for (Request<O, R> other : inFlight) deadlineTimer.scheduleBy(other.deadlineNanos + getDeadlineExtension());
+    }
+
+    /**
+     * With several requests in flight, the answer to one reveals the loss of those before it, and shortens the deadline of
+     * the last. If none is answered, the store has more likely paused than lost them all.
+     */
+    private long getDeadlineExtension() {
+        return kind.isAnsweredInOrder() && inFlight.size() > 1 ? PIPELINED_DEADLINE_EXTENSION : 0;
     }
 
     /**
@@ -217,12 +227,13 @@ final class RequestPipeline<O, R> {
 
     private void expireRequests() {
         long nowNanos = context.getNanos();
+        long extensionNanos = getDeadlineExtension();
         for (Request<O, R> request : List.copyOf(inFlight)) {
             if (request.deadlineNanos <= nowNanos && retryBudget < 1) {
                 request.deadlineNanos = Math.max(request.deadlineNanos, request.sentNanos + DEADLINE_WITHOUT_BUDGET);
             }
-            if (request.deadlineNanos <= nowNanos) markOverdue(request);
-            else deadlineTimer.scheduleBy(request.deadlineNanos);
+            if (request.deadlineNanos + extensionNanos <= nowNanos) markOverdue(request);
+            else deadlineTimer.scheduleBy(request.deadlineNanos + extensionNanos);
         }
     }
 

@@ -1,0 +1,127 @@
+package io.fenceq.core.lease;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.fenceq.core.BrokerOptions;
+import io.fenceq.core.Clock;
+import io.fenceq.core.CoreMetrics;
+import io.fenceq.core.common.Context;
+import io.fenceq.store.StoreLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class RequestPipelineTest {
+    private long nowNanos;
+    private final Clock clock = new Clock() {
+        @Override
+        public long getNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallMillis() {
+            return 0;
+        }
+    };
+    private final Context context = new Context(
+            "broker",
+            new StoreLayout(1, 1, List.of(0)),
+            BrokerOptions.getDefaults(),
+            clock,
+            new SplittableRandom(1),
+            new CoreMetrics());
+    private final List<Consumer<List<String>>> sentCallbacks = new ArrayList<>();
+    private final List<String> overdueOperations = new ArrayList<>();
+    private final RequestPipeline<String, String> pipeline = new RequestPipeline<>(
+            context,
+            (operations, callback) -> sentCallbacks.add(callback),
+            new RequestPipeline.Kind(
+                    Void.class,
+                    2 * MILLISECOND,
+                    true,
+                    Integer.MAX_VALUE,
+                    1,
+                    CoreMetrics.Counter.STORE_WRITES,
+                    CoreMetrics.Counter.STORE_WRITE_TIMEOUTS,
+                    CoreMetrics.Latency.STORE_WRITE));
+
+    @Test
+    void resendsNothingDuringShortPauseOfStore() {
+        establishLatency(1);
+        submitOperations("first", "second");
+        advanceMillis(8);
+        assertEquals(List.of(), overdueOperations);
+        advanceMillis(8);
+        assertEquals(List.of("first", "second"), overdueOperations);
+    }
+
+    @Test
+    void detectsLossOfOvertakenRequestAtOnce() {
+        establishLatency(1);
+        submitOperations("lost", "answered");
+        advanceMillis(1);
+        answerRequest(1);
+        assertEquals(List.of("lost"), overdueOperations);
+    }
+
+    @Test
+    void detectsLossOfLastRequestAfterTwiceTheMedian() {
+        establishLatency(1);
+        submitOperations("answered", "lost");
+        advanceMillis(1);
+        answerRequest(0);
+        advanceMillis(2);
+        assertEquals(List.of("lost"), overdueOperations);
+    }
+
+    private void establishLatency(int latencyMillis) {
+        for (int i = 0; i < 100; i++) {
+            submitOperations("operation");
+            advanceMillis(latencyMillis);
+            answerRequest(0);
+        }
+    }
+
+    private void submitOperations(String... operations) {
+        for (String operation : operations) {
+            pipeline.schedule(new SingleOperation(operation));
+            pipeline.flush();
+        }
+    }
+
+    private void advanceMillis(int millis) {
+        nowNanos += millis * MILLISECOND;
+        context.timers.runDueTimers();
+    }
+
+    private void answerRequest(int index) {
+        sentCallbacks.remove(index).accept(List.of("result"));
+    }
+
+    private final class SingleOperation extends RequestPipeline.Source<String, String>
+            implements RequestPipeline.ResultHandler<String> {
+        private final String operation;
+
+        SingleOperation(String operation) {
+            this.operation = operation;
+        }
+
+        @Override
+        boolean collectOperations(RequestPipeline.Request<String, String> request) {
+            request.add(operation, 1, this);
+            return false;
+        }
+
+        @Override
+        public void onResult(String result) {}
+
+        @Override
+        public void onOverdue() {
+            overdueOperations.add(operation);
+        }
+    }
+}

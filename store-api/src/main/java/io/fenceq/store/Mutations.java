@@ -20,20 +20,41 @@ public final class Mutations {
     static final byte EXPIRING_PUT = 2;
 
     private final byte[] encoded;
+    private final int encodedOffset;
+    private final int byteCount;
 
     /** Takes ownership of {@code encoded}, which {@link #forEach} validates as it reads. */
     public Mutations(byte[] encoded) {
-        this.encoded = encoded;
+        this(encoded, 0, encoded.length);
     }
 
-    /** Returns the encoding itself, which the caller must not modify. */
+    /** Refers to a range of {@code encoded}, which must not change afterwards. */
+    public Mutations(byte[] encoded, int encodedOffset, int byteCount) {
+        this.encoded = encoded;
+        this.encodedOffset = encodedOffset;
+        this.byteCount = byteCount;
+    }
+
+    /** Returns the encoding, which the caller must not modify. It is a copy only for a part of an array. */
     public byte[] getEncoded() {
-        return encoded;
+        return byteCount == encoded.length ? encoded : copyBytes(encodedOffset, byteCount);
+    }
+
+    public int getByteCount() {
+        return byteCount;
+    }
+
+    public void copyTo(byte[] target, int targetOffset) {
+        System.arraycopy(encoded, encodedOffset, target, targetOffset, byteCount);
+    }
+
+    public MutationReader createReader() {
+        return new MutationReader(encoded, encodedOffset, byteCount);
     }
 
     /** Visits each mutation, and throws {@link IllegalArgumentException} at the first malformed one. */
     public void forEach(Visitor visitor) {
-        MutationReader reader = new MutationReader(encoded, 0, encoded.length);
+        MutationReader reader = createReader();
         while (reader.readNext()) {
             byte[] key = copyBytes(reader.getKeyOffset(), reader.getKeyLength());
             if (reader.isDelete()) {

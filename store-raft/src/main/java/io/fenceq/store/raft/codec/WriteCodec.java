@@ -33,13 +33,16 @@ public final class WriteCodec {
         Fields.writeMessage(operations, output, WriteCodec::encodeOperation);
     }
 
-    /** Does not look inside the mutations; {@link #validateRequest} does. */
+    /**
+     * Does not look inside the mutations; {@link #validateRequest} does. They refer to the array behind {@code input},
+     * which must be on the heap and must not change afterwards.
+     */
     public static List<WriteOperation> decodeRequest(ByteBuf input) {
         return Fields.readMessage(input, WriteCodec::decodeOperation);
     }
 
     /**
-     * Checks untrusted bytes, without consuming them, and returns the operation count. The state machine can apply
+     * Checks untrusted bytes on the heap, without consuming them, and returns the operation count. The state machine can apply
      * every request that passes.
      *
      * @throws IllegalArgumentException if {@code request} is malformed, too large, or names a shard of another group
@@ -52,9 +55,8 @@ public final class WriteCodec {
                 throw new IllegalArgumentException("shard " + operation.shard() + " is not in this store group");
             }
             if (operation instanceof WriteOperation.Commit commit) {
-                byte[] encoded = commit.mutations().getEncoded();
-                mutationBytes += encoded.length;
-                MutationReader reader = new MutationReader(encoded, 0, encoded.length);
+                mutationBytes += commit.mutations().getByteCount();
+                MutationReader reader = commit.mutations().createReader();
                 while (reader.readNext()) {
                     Fields.requireRange("expiresAtMillis", reader.getExpiresAtMillis(), 0, Long.MAX_VALUE);
                 }
@@ -117,7 +119,7 @@ public final class WriteCodec {
                         Fields.readCounter(input, "epoch"),
                         Fields.readCounter(input, "sequence"),
                         Fields.readCounter(input, "shardTimeMillis"),
-                        new Mutations(Fields.readBytes(input, 0, Store.MAX_REQUEST_BYTES)));
+                        decodeMutations(input));
             case ACQUIRE_LEASE ->
                 new WriteOperation.AcquireLease(
                         shard,
@@ -127,6 +129,12 @@ public final class WriteCodec {
                         input.readLong());
             default -> throw Fields.newUnknownKindError("write operation", kind);
         };
+    }
+
+    private static Mutations decodeMutations(ByteBuf input) {
+        int byteCount = Fields.readLength(input, 0, Store.MAX_REQUEST_BYTES);
+        int offset = input.arrayOffset() + input.readerIndex();
+        return new Mutations(input.skipBytes(byteCount).array(), offset, byteCount);
     }
 
     private static void encodeResult(WriteResult result, ByteBuf output) {

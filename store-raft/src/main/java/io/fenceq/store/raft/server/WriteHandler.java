@@ -10,6 +10,7 @@ import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -35,12 +36,12 @@ final class WriteHandler {
 
     /** @throws IllegalArgumentException if {@code request} is invalid */
     void handleWrite(Connection connection, long requestId, GroupReplica group, ByteBuf request) {
-        int operationCount = WriteCodec.validateRequest(request, group.isShardOfGroup());
+        ByteBuffer command = ByteBuffer.wrap(ByteBufUtil.getBytes(request));
+        int operationCount = WriteCodec.validateRequest(Unpooled.wrappedBuffer(command), group.isShardOfGroup());
         if (!group.acceptsWrites().getAsBoolean()) {
             connection.send(Messages.encodeRetry(requestId, "the group's epochs are not raised yet"));
             return;
         }
-        ByteBuffer command = ByteBuffer.wrap(ByteBufUtil.getBytes(request));
         Reply reply = new Reply(connection, requestId);
         if (timeoutInjector.drawTimeout() && group.log().isLeader()) {
             // A late proposal does not depend on the connection, so it also happens after the sender has exited.

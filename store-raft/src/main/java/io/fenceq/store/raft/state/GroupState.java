@@ -120,9 +120,7 @@ final class GroupState implements AutoCloseable {
         int shard = operation.shard();
         LeaseRecord lease = leases[shard];
         LeaseRules.Decision decision = LeaseRules.decideWrite(lease, operation);
-        if (decision.appliesMutations())
-            queue.appendMutations(
-                    shard, ((WriteOperation.Commit) operation).mutations().getEncoded());
+        if (decision.appliesMutations()) queue.appendMutations(shard, ((WriteOperation.Commit) operation).mutations());
         if (!decision.lease().equals(lease)) {
             leases[shard] = decision.lease();
             shardsOfEntry.add(shard);

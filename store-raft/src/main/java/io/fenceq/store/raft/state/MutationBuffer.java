@@ -2,6 +2,7 @@ package io.fenceq.store.raft.state;
 
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.MutationReader;
+import io.fenceq.store.Mutations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -97,16 +98,15 @@ final class MutationBuffer {
         return byteCount > bytes.length / 8 * 7 || mutationCount > getMutationCapacity() / 8 * 7;
     }
 
-    /** Returns this buffer if {@code encoded} fits, and otherwise a larger copy. */
-    MutationBuffer ensureCapacity(byte[] encoded) {
-        int requiredBytes = Math.addExact(byteCount, encoded.length);
+    /** Returns this buffer if {@code mutations} fit, and otherwise a larger copy. */
+    MutationBuffer ensureCapacity(Mutations mutations) {
+        int requiredBytes = Math.addExact(byteCount, mutations.getByteCount());
         if (requiredBytes <= bytes.length
-                && mutationCount + encoded.length / MIN_MUTATION_BYTES <= getMutationCapacity()) {
+                && mutationCount + mutations.getByteCount() / MIN_MUTATION_BYTES <= getMutationCapacity()) {
             return this;
         }
         int requiredCount = mutationCount;
-        for (MutationReader reader = new MutationReader(encoded, 0, encoded.length); reader.readNext(); )
-            requiredCount++;
+        for (MutationReader reader = mutations.createReader(); reader.readNext(); ) requiredCount++;
         if (requiredBytes <= bytes.length && requiredCount <= getMutationCapacity()) return this;
 
         MutationBuffer copy = new MutationBuffer(
@@ -119,11 +119,11 @@ final class MutationBuffer {
         return copy;
     }
 
-    /** Appends encoded mutations, for which {@link #ensureCapacity} has returned this buffer. */
-    void appendMutations(int shard, byte[] encoded) {
-        System.arraycopy(encoded, 0, bytes, byteCount, encoded.length);
-        MutationReader reader = new MutationReader(bytes, byteCount, encoded.length);
-        byteCount += encoded.length;
+    /** Appends {@code mutations}, for which {@link #ensureCapacity} has returned this buffer. */
+    void appendMutations(int shard, Mutations mutations) {
+        mutations.copyTo(bytes, byteCount);
+        MutationReader reader = new MutationReader(bytes, byteCount, mutations.getByteCount());
+        byteCount += mutations.getByteCount();
         for (int offset = reader.getPosition(); reader.readNext(); offset = reader.getPosition()) {
             addMutation(shard, offset);
         }

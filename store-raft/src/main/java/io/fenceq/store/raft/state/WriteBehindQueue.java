@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.state;
 
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,13 +98,13 @@ final class WriteBehindQueue {
                 "apply_stall_millis_total", Duration.ofNanos(stallNanos.sum()).toMillis());
     }
 
-    void appendMutations(int shard, byte[] encoded) {
-        MutationBuffer buffer = activeBuffer.ensureCapacity(encoded);
+    void appendMutations(int shard, Mutations mutations) {
+        MutationBuffer buffer = activeBuffer.ensureCapacity(mutations);
         if (buffer != activeBuffer) {
             activeBuffer = buffer;
             updateReadableBuffers(buffers -> prependBuffer(buffer, buffers.subList(1, buffers.size())));
         }
-        buffer.appendMutations(shard, encoded);
+        buffer.appendMutations(shard, mutations);
     }
 
     /** Makes the appended mutations searchable, and returns the position after them. */

@@ -93,7 +93,7 @@ final class ExpirySweeperTest {
         Mutations.Builder mutations = new Mutations.Builder();
         for (int row = 0; row < rowCount; row++) mutations.put(createKey(row), new byte[1], expiresAtMillis);
         MutationBuffer buffer = new MutationBuffer(1 << 16);
-        buffer.appendMutations(shard, mutations.build().getEncoded());
+        buffer.appendMutations(shard, mutations.build());
         buffer.indexNewMutations();
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
         new NetEffectWriter(database)

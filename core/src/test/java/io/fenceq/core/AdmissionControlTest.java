@@ -96,6 +96,19 @@ class AdmissionControlTest {
         assertEquals(0, load.refusedCount);
     }
 
+    @Test
+    void delaysNoQueueByMuchMoreThanTheStallWhileCatchingUp() {
+        Load busy = model.addLoad("busy", 1).startWorker();
+        Load others = model.addLoad("other", 50).startWorker();
+        busy.tasksPerSecond = CAPACITY * 2 / 10;
+        others.tasksPerSecond = CAPACITY * 5 / 10;
+        model.runSeconds(2);
+        model.stallStoreMillis(1_000);
+        model.runSeconds(8);
+        assertEquals(0, busy.refusedCount + others.refusedCount);
+        assertTrue(busy.getDispatchP99Millis() < 1_500, "p99Millis=" + busy.getDispatchP99Millis());
+    }
+
     /** The retries of a cold start must not keep a dominant queue throttled once the broker can carry it. */
     @ParameterizedTest
     @CsvSource({"1, 1", "3, 25"})

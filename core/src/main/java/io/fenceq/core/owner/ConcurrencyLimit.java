@@ -137,6 +137,15 @@ final class ConcurrencyLimit {
         return isOverloaded;
     }
 
+    /** Call when the requests that waited for a failed broker are about to arrive. */
+    void startCatchUp() {
+        catchUpEndNanos = context.getNanos() + MAX_CATCH_UP;
+    }
+
+    boolean isCatchingUp() {
+        return context.getNanos() < catchUpEndNanos;
+    }
+
     /** Returns about how many waiting enqueues start in {@code periodNanos}. */
     long estimateThroughput(long periodNanos) {
         return (long) Math.max(backlogLimit, backlogTasksPerNano * periodNanos);
@@ -224,7 +233,7 @@ final class ConcurrencyLimit {
             isDue = hasHandOutWaited && limit < idleLimit && Math.abs(index - probeIndex) >= CHECKS_PER_LATER_PROBE;
         else if (isOverloaded) isDue = isPeriodOver;
         else isDue = waitingCountAtCheck > 0 && waitingCount >= 0.9 * waitingCountAtCheck && limit < 1.1 * limitAtCheck;
-        if (isDue && context.getNanos() >= catchUpEndNanos) {
+        if (isDue && !isCatchingUp()) {
             probeState = ProbeState.DRAINING;
             probeIndex = index;
         }

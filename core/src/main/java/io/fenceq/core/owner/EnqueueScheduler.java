@@ -40,6 +40,9 @@ final class EnqueueScheduler {
     /** This much payload takes about as long as one more task. */
     private static final int BYTES_PER_TASK = 2 << 10;
 
+    /** No queue has this ID. */
+    private static final long SHARED_QUEUE_ID = -1;
+
     /** An enqueue from its arrival, and its responder once it has started. */
     private final class Enqueue implements Consumer<ShardResponse.Builder> {
         final ShardRequest request;
@@ -104,7 +107,7 @@ final class EnqueueScheduler {
             Consumer<ShardResponse.Builder> responder,
             BiConsumer<ShardRequest, Consumer<ShardResponse.Builder>> handler) {
         var enqueue = new Enqueue(request, responder, handler);
-        WaitingQueue queue = rotation.isEmpty() ? null : queuesById.get(request.getQueueIds(0));
+        WaitingQueue queue = rotation.isEmpty() ? null : queuesById.get(selectQueueId(request));
         if (queue == null && immediateWeight < limit.getLimit(releasedWeight)) {
             immediateWeight += enqueue.weight;
             lastImmediateNanos = enqueue.sinceNanos;
@@ -117,7 +120,7 @@ final class EnqueueScheduler {
             return;
         }
         if (queue == null) {
-            queue = new WaitingQueue(request.getQueueIds(0));
+            queue = new WaitingQueue(selectQueueId(request));
             queuesById.put(queue.queueId, queue);
             rotation.add(queue);
         }
@@ -194,6 +197,19 @@ final class EnqueueScheduler {
         }
         rotation.removeIf(queue -> queue.enqueues.isEmpty());
         if (!rotation.isEmpty()) expiryTimer.scheduleWithin(OVERLOADED_WAIT);
+    }
+
+    void startCatchUp() {
+        limit.startCatchUp();
+    }
+
+    /**
+     * The backlog of a stall starts in arrival order, from one shared queue. Round-robin would make the busiest queues
+     * wait for as long as the whole backlog takes. See journal/failover.md.
+     */
+    private long selectQueueId(ShardRequest request) {
+        boolean isShared = !limit.isOverloaded() && (limit.isCatchingUp() || queuesById.containsKey(SHARED_QUEUE_ID));
+        return isShared ? SHARED_QUEUE_ID : request.getQueueIds(0);
     }
 
     private void refuse(Enqueue enqueue) {

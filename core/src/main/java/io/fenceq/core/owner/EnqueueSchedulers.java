@@ -20,6 +20,10 @@ final class EnqueueSchedulers {
         return schedulers.get(context.layout.getGroup(shard));
     }
 
+    void startCatchUp() {
+        schedulers.forEach(EnqueueScheduler::startCatchUp);
+    }
+
     void startWaitingEnqueues() {
         for (EnqueueScheduler scheduler : schedulers) scheduler.startWaitingEnqueues();
     }

@@ -173,6 +173,7 @@ public final class Owner {
     private void applyPlacement(MembershipView previousView) {
         // In a view that this broker missed, another broker may have taken a shard that is assigned here again.
         boolean hasMissedView = membership.getView().version() != previousView.version() + 1;
+        int previousShardCount = shardsById.size();
         for (int id = 0; id < context.layout.getShardCount(); id++) {
             if (!membership.isAssignedHere(id)) {
                 AssignedShard shard = shardsById.remove(id);
@@ -185,6 +186,10 @@ public final class Owner {
                 shardsById.get(id).verifyOwnership();
             }
         }
+        // A broker that stops gracefully has no shards left when it leaves the view.
+        boolean hasLostMember =
+                previousView.members().stream().anyMatch(member -> !membership.isMember(member.incarnation()));
+        if (hasLostMember && shardsById.size() > previousShardCount) enqueues.startCatchUp();
         for (GatewayConnection connection : List.copyOf(connectionsByGatewayId.values())) {
             long incarnation = connection.getIncarnation();
             if (membership.isMember(incarnation)) continue;

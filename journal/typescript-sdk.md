@@ -41,3 +41,15 @@ The window does not affect enqueues, which on loopback ran at 28,000 to 41,000, 
 
 The process spent about 30 us of CPU per small enqueue and 20 us per small dispatch. For 1 MiB it spent 3 to 5 ms each way, and
 the largest item of a CPU profile was garbage collection. A pool of buffers might reduce that; it was not tried.
+
+## A throttle like the Java SDK's
+
+This SDK has the retry budget, but sends every first try. A port of `QueueThrottle` was compared with it: 6 processes offered 90,000 enqueues/s to one queue
+for 20 s, against one broker and one replica that shared a core. The machine was busy (load average 50 on 32 cores), so these are indications, from alternating runs.
+
+| | Accepted | Refused by the broker | Broker CPU per accepted task |
+|---|---|---|---|
+| Without the throttle | 291,000; 220,000; 222,000 | 416,000; 288,000; 421,000 | 60; 81; 66 µs |
+| With it | 280,000; 209,000; 224,000 | 330,000; 321,000; 293,000 | 63; 80; 73 µs |
+
+It gained nothing, and was not kept. Of the 1.8 million calls of a run, fewer than half reached the broker even without it. The effect on other queues was not measured.

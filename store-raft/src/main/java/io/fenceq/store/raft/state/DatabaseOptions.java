@@ -8,20 +8,42 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** RocksDB's settings, and the owner of their native objects. journal/row-storage.md gives the measurements. */
 final class DatabaseOptions implements AutoCloseable {
     private static final int FILTER_BITS_PER_KEY = 10;
 
+    // An fsync of the Raft log waits for all that the disk has queued, so table files are written and deleted in small
+    // steps. See journal/background-io.md.
+    private static final int WRITE_CHUNK_BYTES = 256 << 10;
+    private static final long RATE_REFILL_PERIOD_MICROS = 5_000;
+    private static final long DELETE_CHUNK_BYTES = 2 << 20;
+    private static final long DELETE_BYTES_PER_SECOND = 200 << 20;
+
+    /** While the files that await deletion exceed this share of all table files, further ones are deleted at once. */
+    private static final double MAX_TRASH_RATIO = 0.5;
+
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final StorageResources resources;
+    private final RateLimiter rateLimiter;
 
     DatabaseOptions(StorageResources resources) {
         this.resources = resources;
+        rateLimiter = register(new RateLimiter(WriteRateController.MIN_BYTES_PER_SECOND, RATE_REFILL_PERIOD_MICROS));
     }
 
-    DBOptions createDatabaseOptions(boolean isNew) {
+    RateLimiter getRateLimiter() {
+        return rateLimiter;
+    }
+
+    DBOptions createDatabaseOptions(boolean isNew) throws RocksDBException {
+        var fileManager = new SstFileManager(
+                Env.getDefault(), /* logger= */ null, DELETE_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
         return register(new DBOptions())
                 .setCreateIfMissing(isNew)
                 .setCreateMissingColumnFamilies(isNew)
@@ -38,8 +60,12 @@ final class DatabaseOptions implements AutoCloseable {
                 // One thread cannot merge level 0 as fast as a backlog grows, and the base level then grows without
                 // limit.
                 .setMaxSubcompactions(3)
-                // Spreads the write-back of table files, which would otherwise delay the fsync of the Raft log.
-                .setBytesPerSync(1 << 20)
+                .setWritableFileMaxBufferSize(WRITE_CHUNK_BYTES)
+                .setBytesPerSync(WRITE_CHUNK_BYTES)
+                // Each chunk waits for the write-back of the previous one.
+                .setStrictBytesPerSync(true)
+                .setRateLimiter(rateLimiter)
+                .setSstFileManager(register(fileManager))
                 // Readers run on event loops, which must not delete files.
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setMaxLogFileSize(4 << 20)

@@ -90,6 +90,7 @@ final class GroupState implements AutoCloseable {
         exports = new SnapshotExports(database, tasks);
         tasks.startLoop("sweeper", ExpirySweeper.IDLE_DELAY, sweeper::runStep);
         tasks.startLoop("compactor", TombstoneCompactor.CHECK_INTERVAL, compactor::compactTombstones);
+        tasks.startLoop("write-rate", Duration.ZERO, new WriteRateController(database)::adjustRate);
         tasks.startLoop("size", Duration.ZERO, () -> {
             tableFileBytes = database.measureTableFileBytes();
             return SIZE_CHECK_INTERVAL;

@@ -18,6 +18,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -73,6 +74,10 @@ final class RowDatabase implements AutoCloseable {
 
     RocksDB getRocksDb() {
         return rocksDb;
+    }
+
+    RateLimiter getRateLimiter() {
+        return options.getRateLimiter();
     }
 
     ColumnFamilyHandle getHandle(RowFamily family) {

@@ -1,17 +1,28 @@
 package io.fenceq.core;
 
+import com.google.protobuf.MessageLite;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a link between two threads of a broker. It sends frames of type O by reference, and receives type I. */
-final class LocalLink<I, O> implements Link<O> {
+final class LocalLink<I extends MessageLite, O extends MessageLite> implements Link<O> {
+    /** With more unread output, the link closes, as one between brokers does. The gateway then retries its requests. */
+    static final long MAX_UNREAD_BYTES = 128 << 20;
+
+    static final long MAX_WRITABLE_BYTES = 8 << 20;
+
+    private final AtomicLong unreadBytes = new AtomicLong();
     private final RoleExecutor executor;
     private final LocalLink<O, I> peer;
 
     /** Confined to {@link #executor}; null once either end has closed the link. */
     private @Nullable LinkListener<I> listener;
+
+    /** Whether this end has stopped sending; confined to {@link #executor}. */
+    private boolean isClosed;
 
     private LocalLink(RoleExecutor executor, RoleExecutor peerExecutor) {
         this.executor = executor;
@@ -24,7 +35,7 @@ final class LocalLink<I, O> implements Link<O> {
     }
 
     /** Call it on {@code executor}, where {@code listener} runs. {@code acceptor} runs on {@code peerExecutor}. */
-    static <I, O> Link<O> connect(
+    static <I extends MessageLite, O extends MessageLite> Link<O> connect(
             RoleExecutor executor,
             LinkListener<I> listener,
             RoleExecutor peerExecutor,
@@ -37,18 +48,38 @@ final class LocalLink<I, O> implements Link<O> {
 
     @Override
     public void send(O frame) {
+        if (isClosed) return;
+        int frameBytes = frame.getSerializedSize();
+        if (unreadBytes.addAndGet(frameBytes) > MAX_UNREAD_BYTES) {
+            stopSending();
+            executor.execute(this::reportClosed);
+            return;
+        }
         peer.executor.execute(() -> {
+            unreadBytes.addAndGet(-frameBytes);
             if (peer.listener != null) peer.listener.onFrame(frame);
         });
     }
 
     @Override
+    public boolean isWritable() {
+        return unreadBytes.get() <= MAX_WRITABLE_BYTES;
+    }
+
+    @Override
     public void close() {
         listener = null;
-        peer.executor.execute(() -> {
-            LinkListener<O> receiver = peer.listener;
-            peer.listener = null;
-            if (receiver != null) receiver.onClosed();
-        });
+        stopSending();
+    }
+
+    private void stopSending() {
+        isClosed = true;
+        peer.executor.execute(peer::reportClosed);
+    }
+
+    private void reportClosed() {
+        LinkListener<I> receiver = listener;
+        listener = null;
+        if (receiver != null) receiver.onClosed();
     }
 }

@@ -68,7 +68,7 @@ final class ClientServer {
         gatewayLoops = Streams.stream(eventLoops)
                 .map(eventLoop -> gatewayLoopFactory.apply((EventLoop) eventLoop))
                 .toList();
-        gatewayAccess = new GatewayAccess(gatewayLoops, accessControl);
+        gatewayAccess = new GatewayAccess(gatewayLoops, accessControl, config.batchInterval());
         streamApi = new StreamApi(gatewayAccess);
         BufferBudgets budgets = BufferBudgets.create(config.bufferBudgetBytes());
         ServerBuilder builder = configureConnections(openPort(socketAddress, security.transport(), budgets))

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.gateway.Gateway;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
@@ -14,6 +15,7 @@ import io.fenceq.protocol.v1.Response;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,14 +27,20 @@ final class GatewayAccess {
             Problems.create(ErrorCode.UNAVAILABLE, "the broker has not reached the store yet");
     static final Problem STOPPING = Problems.create(ErrorCode.UNAVAILABLE, "the broker is stopping");
 
+    private static final Response ENQUEUE_REFUSAL =
+            Problems.createResponse(ErrorCode.OVERLOADED, "the broker's client thread has too many waiting enqueues");
+
     final AccessControl accessControl;
 
     private final Map<EventLoop, RoleLoop<Gateway>> gatewayLoopsByEventLoop;
+    private final Map<RoleLoop<Gateway>, UnaryEnqueueScheduler> schedulersByLoop;
     private volatile boolean isStopping;
 
-    GatewayAccess(List<RoleLoop<Gateway>> gatewayLoops, AccessControl accessControl) {
+    GatewayAccess(List<RoleLoop<Gateway>> gatewayLoops, AccessControl accessControl, Duration batchInterval) {
         this.accessControl = accessControl;
         gatewayLoopsByEventLoop = Maps.uniqueIndex(gatewayLoops, RoleLoop::getEventLoop);
+        schedulersByLoop = Maps.toMap(
+                gatewayLoops, loop -> new UnaryEnqueueScheduler(loop.getEventLoop(), batchInterval, System::nanoTime));
     }
 
     RoleLoop<Gateway> getGatewayLoop(ServiceRequestContext context) {
@@ -61,8 +69,11 @@ final class GatewayAccess {
     CompletableFuture<Response> submitRequest(ServiceRequestContext context, Request request) {
         Principal principal = accessControl.getPrincipal(context);
         Channel channel = requireNonNull(context.log().partial().channel());
-        UnaryCall call = new UnaryCall(getGatewayLoop(context), channel, principal);
-        call.loop.runInRole(() -> call.submitToGateway(request));
+        UnaryCall call = new UnaryCall(getGatewayLoop(context), channel, principal, request);
+        if (Enqueues.countTasks(request) == 0) call.start();
+        else
+            requireNonNull(schedulersByLoop.get(call.loop))
+                    .submitCall(Enqueues.getFirstTask(request).getQueue(), call);
 
         // Armeria ends the requests of a closed HTTP/1 connection a second late, in which they could lease tasks.
         ChannelFutureListener onClose = closed -> call.cancelIfPending();
@@ -74,23 +85,42 @@ final class GatewayAccess {
         return call.response;
     }
 
-    private final class UnaryCall {
+    private final class UnaryCall implements UnaryEnqueueScheduler.Call {
         final RoleLoop<Gateway> loop;
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final Channel channel;
         private final Principal principal;
         private boolean isEnded;
 
+        /** Null once the call has ended, when its size no longer counts against the limit on uploads. */
+        private @Nullable Request request;
+
         /** Null until the call is submitted. */
         private @Nullable Runnable cancellation;
 
-        UnaryCall(RoleLoop<Gateway> loop, Channel channel, Principal principal) {
+        UnaryCall(RoleLoop<Gateway> loop, Channel channel, Principal principal, Request request) {
+            this.request = request;
             this.channel = channel;
             this.principal = principal;
             this.loop = loop;
         }
 
-        void submitToGateway(Request request) {
+        @Override
+        public void start() {
+            loop.runInRole(this::submitToGateway);
+        }
+
+        @Override
+        public void refuse() {
+            loop.runInRole(() -> {
+                Gateway gateway = loop.getRole();
+                if (gateway != null) gateway.countRefusal();
+                respond(ENQUEUE_REFUSAL);
+            });
+        }
+
+        private void submitToGateway() {
+            if (request == null) return;
             Gateway gateway = loop.getRole();
             if (gateway == null) {
                 respond(Response.newBuilder().setProblem(STORE_NOT_REACHED).build());
@@ -114,6 +144,7 @@ final class GatewayAccess {
         }
 
         void cancelIfPending() {
+            request = null;
             if (isEnded || cancellation == null) return;
             isEnded = true;
             loop.execute(cancellation);

@@ -2,6 +2,7 @@ package io.fenceq.core.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.CoreMetrics;
 import io.fenceq.core.CoreMetrics.Latency;
 import io.fenceq.core.PeerConnector;
 import io.fenceq.core.Role;
@@ -160,6 +161,11 @@ public final class Gateway implements Role {
     @Override
     public boolean isDrained() {
         return streams.isEmpty();
+    }
+
+    /** Counts a request that was refused with OVERLOADED before it reached this gateway. */
+    public void countRefusal() {
+        context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
     }
 
     void removeStream(ClientStream stream) {

@@ -22,8 +22,14 @@ final class OverloadCommand extends StressCommand {
     @Option(names = "--warmup-seconds", paramLabel = "N", description = "The load before the first measurement.")
     int warmUpSeconds = 20;
 
-    @Option(names = "--seconds", paramLabel = "N", description = "The length of each measurement.")
+    @Option(names = "--seconds", paramLabel = "N", description = "The length of each measurement of throughput.")
     int seconds = 5;
+
+    @Option(
+            names = "--isolation-seconds",
+            paramLabel = "N",
+            description = "That of each measurement of other queues' latency.")
+    int isolationSeconds = 20;
 
     @Option(names = "--stalled-tasks", paramLabel = "N", description = "The tasks of 256 KiB for the stalled workers.")
     int stalledTaskCount = 400;
@@ -31,7 +37,8 @@ final class OverloadCommand extends StressCommand {
     @Override
     void runBenchmark(RunningCluster cluster, Consumer<String> output) throws IOException, InterruptedException {
         OverloadRun.run(
-                new OverloadRun.Options(queueCount, slotCount, loadFactor, warmUpSeconds, seconds, stalledTaskCount),
+                new OverloadRun.Options(
+                        queueCount, slotCount, loadFactor, warmUpSeconds, seconds, isolationSeconds, stalledTaskCount),
                 cluster.getHttpAddresses(),
                 output);
     }

@@ -160,8 +160,9 @@ class AdmissionControlTest {
         model.runSeconds(6);
         backlog.startWorker(4_000);
         model.runSeconds(4);
-        model.runSeconds(3);
-        assertAtLeast(0.7 * 3 * CAPACITY, backlog.handOutCount);
+        // The worker's slots are filled about once a second.
+        model.runSeconds(6);
+        assertAtLeast(0.7 * 6 * CAPACITY, backlog.handOutCount);
     }
 
     private static void assertAtLeast(double minimum, double actual) {

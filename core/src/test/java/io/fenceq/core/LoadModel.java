@@ -51,6 +51,10 @@ final class LoadModel implements Clock {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::id));
     private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Separate, so that a change in the broker's use of random numbers leaves the load unchanged. */
+    private final SplittableRandom brokerRandom = new SplittableRandom(2);
+
     private final List<Load> loads = new ArrayList<>();
     private final long[] lastSequenceByShard = new long[SHARD_COUNT];
     private final BrokerCore core;
@@ -74,13 +78,13 @@ final class LoadModel implements Clock {
                     () -> invokeMethod(method, connection, arguments));
             return null;
         });
-        core = new BrokerCore(new Member("broker-0", 1, "", "", false), OPTIONS, this, random, store);
+        core = new BrokerCore(new Member("broker-0", 1, "", "", false), OPTIONS, this, brokerRandom, store);
         PeerConnector peers = (member, listener) -> {
             throw new AssertionError("a single broker connected to " + member);
         };
         gateway = core.createGateways(
                         action -> schedule(0, action),
-                        List.of(new GatewayThread(action -> schedule(0, action), this, peers, random)),
+                        List.of(new GatewayThread(action -> schedule(0, action), this, peers, brokerRandom)),
                         (caller, request, response) -> {})
                 .get(0);
         runSeconds(1);

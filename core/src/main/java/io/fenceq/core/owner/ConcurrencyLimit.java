@@ -21,8 +21,8 @@ final class ConcurrencyLimit {
         }
     }
 
-    private static final Target NORMAL = new Target(2.5, 40 * MILLISECOND);
-    private static final Target OVERLOADED = new Target(2.5, 10 * MILLISECOND);
+    private static final Target NORMAL = new Target(2.5, 20 * MILLISECOND);
+    private static final Target OVERLOADED = new Target(2, 10 * MILLISECOND);
     private static final Target TIGHT = new Target(1.2, 1 * MILLISECOND);
 
     // Completions per enqueued task under overload.
@@ -31,12 +31,18 @@ final class ConcurrencyLimit {
     private static final double TARGET_RATIO_WITH_BACKLOG = 2;
 
     private static final int HAND_OUTS_PER_ENQUEUE = 2;
-    private static final int HAND_OUTS_PER_OVERLOADED_ENQUEUE = 4;
+    private static final int HAND_OUTS_PER_OVERLOADED_ENQUEUE = 3;
 
     private static final long MIN_SAMPLE_INTERVAL = 20 * MILLISECOND;
     private static final double MIN_ADJUSTMENT = 0.25;
     private static final double MAX_ADJUSTMENT = 2;
     private static final double MAX_OVERLOADED_ADJUSTMENT = 1.25;
+    private static final double MAX_ISOLATING_ADJUSTMENT = 1.02;
+
+    /** The paced rate, as a multiple of the rate that the limit and the latency imply. */
+    private static final double PACING_GAIN = 1.25;
+
+    private static final int BURSTS_PER_LATENCY = 4;
 
     /** Added at each adjustment, so that owners that share a store converge on equal limits. */
     private static final int INCREMENT = 4;
@@ -44,11 +50,13 @@ final class ConcurrencyLimit {
     // The weights of a sample in moving averages. Between probes, the base follows the lowest recent latencies.
     private static final double BASE_FALL_WEIGHT = 0.25;
     private static final double BASE_RISE_WEIGHT = 0.01;
+    private static final double ISOLATING_PROBE_WEIGHT = 0.5;
     private static final double THROUGHPUT_WEIGHT = 0.1;
 
     // Probes start at multiples of these wall-clock periods, so that owners that share a store relieve it together.
     private static final long CHECK_PERIOD_MILLIS = 250;
     private static final int CHECKS_PER_LATER_PROBE = 16;
+    private static final int CHECKS_PER_ISOLATING_PROBE = 4;
     private static final int FIRST_PROBE_DIVISOR = 16;
     private static final int OVERLOADED_PROBE_DIVISOR = 4;
     private static final int MIN_PROBE_LIMIT = 16;
@@ -77,6 +85,7 @@ final class ConcurrencyLimit {
     private double latencyNanos;
     private double previousSampleNanos = MIN_SAMPLE_INTERVAL;
     private boolean isOverloaded;
+    private boolean hasFlood;
     private boolean hasBacklog;
     private boolean hasHandOutWaited;
     private long lastWaitNanos;
@@ -116,6 +125,8 @@ final class ConcurrencyLimit {
     /** Returns the limit of those that have. It is lower during a probe, and while a flooded queue is isolated. */
     int getBacklogLimit() {
         if (probeState == ProbeState.NONE) return (int) backlogLimit;
+        // Only the flooded queue pays for a deep probe, which shows the latency that the others would have without it.
+        if (hasFlood) return 1;
         double probeLimit = backlogLimit / (isOverloaded ? OVERLOADED_PROBE_DIVISOR : FIRST_PROBE_DIVISOR);
         return (int) Math.min(backlogLimit, Math.max(MIN_PROBE_LIMIT, probeLimit));
     }
@@ -124,11 +135,12 @@ final class ConcurrencyLimit {
      * Returns whether a backlog of {@code readyCount} tasks may add to {@code pendingCount} hand-outs. They have a multiple of the limit of the enqueues, so that
      * a backlog shrinks under overload. That limit protects the latency of enqueues, and so ends without them.
      */
-    boolean admitHandOut(long readyCount, int pendingCount) {
+    boolean admitHandOut(long readyCount, int pendingCount, boolean isBesideFlood) {
         hasDrainedInProbe = true;
         hasBacklog |= readyCount > idleLimit + 2 * limit;
         int factor = isOverloaded ? HAND_OUTS_PER_OVERLOADED_ENQUEUE : HAND_OUTS_PER_ENQUEUE;
-        if (pendingCount < factor * getBacklogLimit()) return true;
+        // The low limit of an isolated queue would turn every short backlog of the other queues into a lasting one.
+        if (pendingCount < (isBesideFlood ? limit : factor * getBacklogLimit())) return true;
         hasHandOutWaited = true;
         return context.getNanos() - sampleStartNanos > RECOVERY_TIME + 2 * latencyNanos;
     }
@@ -144,6 +156,23 @@ final class ConcurrencyLimit {
 
     boolean isCatchingUp() {
         return context.getNanos() < catchUpEndNanos;
+    }
+
+    boolean isIsolating() {
+        return isOverloaded && hasFlood;
+    }
+
+    /**
+     * Returns the time between the starts of waiting tasks. Enqueues that start together also end together, so without it
+     * they would pass the thread and the store in one batch, which leaves one of them idle and delays the other queues.
+     */
+    double getStartIntervalNanos() {
+        return isOverloaded ? latencyNanos / backlogLimit / PACING_GAIN : 0;
+    }
+
+    /** Returns the unused time that the pacing may make up for at once. It covers an iteration of a saturated thread. */
+    long getMaxBurstNanos() {
+        return (long) (latencyNanos / BURSTS_PER_LATENCY);
     }
 
     /** Returns about how many waiting enqueues start in {@code periodNanos}. */
@@ -171,20 +200,23 @@ final class ConcurrencyLimit {
         startSample();
     }
 
-    /** {@code isIsolating} says that one queue is flooded while other queues are served. */
-    void adjustLimits(int waitingCount, boolean isIsolating) {
+    /** {@code isOneQueueFlooded} says that one queue is flooded while other queues are served. */
+    void adjustLimits(int waitingCount, boolean isOneQueueFlooded) {
         long nowNanos = context.getNanos();
         double sampleNanos = Math.max(1.0, (double) sampleSumNanos / sampleCount);
         double meanConcurrency = sampleSumNanos / Math.max(sampleNanos, nowNanos - sampleStartNanos - sampleNanos);
         startSample();
         if (waitingCount > 0) lastWaitNanos = nowNanos;
-        if (probeState == ProbeState.MEASURING) continueProbe(sampleNanos, isIsolating);
+        boolean wasIsolating = isIsolating();
+        hasFlood = isOneQueueFlooded;
+        if (probeState == ProbeState.MEASURING) continueProbe(sampleNanos);
         else if (probeState == ProbeState.NONE) {
             // One slow sample is more likely a pause, such as a garbage collection, than a queue.
             latencyNanos = Math.min(sampleNanos, previousSampleNanos);
             previousSampleNanos = sampleNanos;
             if (nowNanos - lastWaitNanos > RECOVERY_TIME) isOverloaded = false;
-            if (sampleNanos < baseNanos) baseNanos += BASE_FALL_WEIGHT * (sampleNanos - baseNanos);
+
+            if (sampleNanos < baseNanos && !isIsolating()) baseNanos += BASE_FALL_WEIGHT * (sampleNanos - baseNanos);
             else if (waitingCount == 0 && !hasHandOutWaited && !isOverloaded)
                 baseNanos += BASE_RISE_WEIGHT * (sampleNanos - baseNanos);
             backlogTasksPerNano += THROUGHPUT_WEIGHT * (backlogLimit / sampleNanos - backlogTasksPerNano);
@@ -194,14 +226,19 @@ final class ConcurrencyLimit {
             if (hasHandOutWaited && !isOverloaded) ceiling = maxLimit;
             double ratio = completionRatio.updateRatio();
             double adjustment =
-                    isOverloaded && !isIsolating ? computeOverloadedAdjustment(ratio) : computeAdjustment(NORMAL);
+                    isOverloaded && !isIsolating() ? computeOverloadedAdjustment(ratio) : computeAdjustment(NORMAL);
             limit = Math.min(ceiling, limit * adjustment + INCREMENT);
-            if (isOverloaded && isIsolating) adjustment = computeAdjustment(TIGHT);
+            if (isIsolating()) adjustment = computeIsolatingAdjustment(sampleNanos);
             backlogLimit = Math.min(limit, backlogLimit * adjustment + INCREMENT);
-            startProbeIfDue(waitingCount);
+            // A flood delays the other queues until a probe has confirmed it.
+            if (hasFlood && !isOverloaded && nowNanos >= catchUpEndNanos) probeState = ProbeState.DRAINING;
+            else startProbeIfDue(waitingCount);
             hasBacklog = false;
             hasHandOutWaited = false;
         }
+        // The limit has often grown during the onset, and would take seconds to fall.
+        if (isIsolating() && !wasIsolating)
+            backlogLimit = Math.max(MIN_PROBE_LIMIT, backlogLimit / FIRST_PROBE_DIVISOR);
     }
 
     /** Latency is at most proportional to the limit, and the root damps the delay of the feedback. */
@@ -209,6 +246,15 @@ final class ConcurrencyLimit {
         double adjustment = Math.sqrt(target.computeNanos(baseNanos) / latencyNanos);
         double maxAdjustment = isOverloaded ? MAX_OVERLOADED_ADJUSTMENT : MAX_ADJUSTMENT;
         return Math.max(MIN_ADJUSTMENT, Math.min(adjustment, maxAdjustment));
+    }
+
+    /**
+     * The other queues' tail is the time that the owner needs to catch up after a short pause, and a thread that the flood
+     * keeps saturated needs long. So the limit rises slowly, and follows every slow sample.
+     */
+    private double computeIsolatingAdjustment(double sampleNanos) {
+        double adjustment = Math.sqrt(TIGHT.computeNanos(baseNanos) / sampleNanos);
+        return Math.max(MIN_ADJUSTMENT, Math.min(adjustment, MAX_ISOLATING_ADJUSTMENT));
     }
 
     /**
@@ -227,7 +273,8 @@ final class ConcurrencyLimit {
     private void startProbeIfDue(int waitingCount) {
         long index = context.getWallMillis() / CHECK_PERIOD_MILLIS;
         if (index == checkIndex) return;
-        boolean isPeriodOver = index / CHECKS_PER_LATER_PROBE != checkIndex / CHECKS_PER_LATER_PROBE;
+        int periodCheckCount = isIsolating() ? CHECKS_PER_ISOLATING_PROBE : CHECKS_PER_LATER_PROBE;
+        boolean isPeriodOver = index / periodCheckCount != checkIndex / periodCheckCount;
         boolean isDue;
         if (waitingCount == 0)
             isDue = hasHandOutWaited && limit < idleLimit && Math.abs(index - probeIndex) >= CHECKS_PER_LATER_PROBE;
@@ -243,18 +290,21 @@ final class ConcurrencyLimit {
     }
 
     /** The hand-outs and completions of earlier enqueues take a while to end, so a probe lasts while latency falls. */
-    private void continueProbe(double sampleNanos, boolean isIsolating) {
+    private void continueProbe(double sampleNanos) {
         boolean isFalling = sampleNanos < 0.75 * probeNanos && sampleNanos > 1.5 * baseNanos;
         probeNanos = sampleNanos;
         if (isFalling) return;
         probeState = ProbeState.NONE;
         waitingCountAtCheck = 0;
-        boolean wasBaseTooLow = sampleNanos > NORMAL.computeNanos(baseNanos) / 2;
-        // A later probe leaves some queueing, which would raise the tight target each time.
-        if (!isOverloaded
-                || !(isIsolating || hasDrainedInProbe)
-                || sampleNanos < baseNanos
-                || sampleNanos > 4 * baseNanos) baseNanos = sampleNanos;
+        // The first probe of a flood still meets the work of its onset.
+        boolean wasBaseTooLow = sampleNanos > NORMAL.computeNanos(baseNanos) / (hasFlood ? 1 : 2);
+        if (hasFlood && (isOverloaded || !wasBaseTooLow)) {
+            // These probes are frequent, so some meet a pause.
+            baseNanos += ISOLATING_PROBE_WEIGHT * (Math.min(sampleNanos, 2 * baseNanos) - baseNanos);
+        } else if (!isOverloaded || !hasDrainedInProbe || sampleNanos < baseNanos || sampleNanos > 4 * baseNanos) {
+            // A later probe leaves some of a backlog's queueing, which would raise the targets each time.
+            baseNanos = sampleNanos;
+        }
         if (!isOverloaded && wasBaseTooLow) {
             limit = Math.max(limit, idleLimit);
             backlogLimit = limit;

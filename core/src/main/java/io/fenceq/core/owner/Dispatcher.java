@@ -203,7 +203,9 @@ final class Dispatcher {
     /** A backlog would otherwise take every slot of its workers at once, and delay the other queues. */
     private boolean exceedsBacklogLimit(QueuePartition partition) {
         long readyCount = partition.countTasks(TaskState.READY);
-        return readyCount > MIN_BACKLOG && !enqueues.admitHandOut(partition.getShardId(), readyCount, reservedCount);
+        if (readyCount <= MIN_BACKLOG) return false;
+        int reservedWeight = reservedCount + (int) (reservedBytes / EnqueueScheduler.BYTES_PER_TASK);
+        return !enqueues.admitHandOut(partition.getShardId(), partition.getQueueId(), readyCount, reservedWeight);
     }
 
     private void markChanged(Subscription subscription) {

@@ -29,6 +29,9 @@ final class EnqueueScheduler {
     /** How long the enqueues of an overloaded owner wait, at the current throughput. */
     private static final long OVERLOADED_WAIT = 200 * MILLISECOND;
 
+    /** The same for an isolated queue. Waiting enqueues lengthen the garbage collections, which delay every queue. */
+    private static final long ISOLATED_WAIT = 50 * MILLISECOND;
+
     private static final long MAX_OVERLOADED_WAIT = 600 * MILLISECOND;
 
     /** Bridges the moments in which a second queue waits, or the sampled demand is low by chance. */
@@ -37,8 +40,11 @@ final class EnqueueScheduler {
     /** Well within the gateway's deadline, so that the client learns that the enqueue was not applied. */
     private static final long MAX_WAIT = 3 * SECOND;
 
+    /** Paced enqueues start in batches of this period. */
+    private static final long PACING_PERIOD = MILLISECOND;
+
     /** This much payload takes about as long as one more task. */
-    private static final int BYTES_PER_TASK = 2 << 10;
+    static final int BYTES_PER_TASK = 2 << 10;
 
     /** No queue has this ID. */
     private static final long SHARED_QUEUE_ID = -1;
@@ -88,17 +94,22 @@ final class EnqueueScheduler {
     private final ArrayDeque<WaitingQueue> rotation = new ArrayDeque<>();
     private final FloodDetector floodDetector = new FloodDetector();
     private final Timers.Timer expiryTimer;
+    private final Timers.Timer pacingTimer;
     private int immediateWeight;
     private int releasedWeight;
     private int waitingWeight;
     private long lastImmediateNanos;
     private long isolationEndNanos;
+    private long floodedQueueId;
+    private int floodedShard;
+    private long nextStartNanos;
 
     EnqueueScheduler(Context context, IntSupplier ownerWaitingWeight) {
         this.ownerWaitingWeight = ownerWaitingWeight;
         this.context = context;
         limit = new ConcurrencyLimit(context, context.options.maxPendingEnqueues() / 8);
         expiryTimer = context.timers.create(this::expireEnqueues);
+        pacingTimer = context.timers.create(this::startWaitingEnqueues);
     }
 
     /** Passes {@code request} and a responder to {@code handler}, now or later, or refuses it. */
@@ -108,14 +119,12 @@ final class EnqueueScheduler {
             BiConsumer<ShardRequest, Consumer<ShardResponse.Builder>> handler) {
         var enqueue = new Enqueue(request, responder, handler);
         WaitingQueue queue = rotation.isEmpty() ? null : queuesById.get(selectQueueId(request));
-        if (queue == null && immediateWeight < limit.getLimit(releasedWeight)) {
-            immediateWeight += enqueue.weight;
-            lastImmediateNanos = enqueue.sinceNanos;
-            handler.accept(request, enqueue);
+        if (queue == null && mayStartImmediately(request.getQueueIds(0))) {
+            startImmediately(enqueue);
             return;
         }
         floodDetector.recordArrival(request.getRequest(), enqueue.sinceNanos);
-        if (isFull(queue == null ? 0 : queue.weight)) {
+        if (isFull(request.getQueueIds(0), queue == null ? 0 : queue.weight)) {
             refuse(enqueue);
             return;
         }
@@ -130,32 +139,70 @@ final class EnqueueScheduler {
         expiryTimer.scheduleBy(enqueue.sinceNanos + OVERLOADED_WAIT);
     }
 
+    boolean hasIsolatedQueue(int shard) {
+        return limit.isIsolating() && shard == floodedShard;
+    }
+
     int getWaitingWeight() {
         return waitingWeight;
     }
 
-    boolean admitHandOut(long readyCount, int pendingCount) {
-        return limit.admitHandOut(readyCount, pendingCount);
+    boolean admitHandOut(long queueId, long readyCount, int pendingCount) {
+        return limit.admitHandOut(readyCount, pendingCount, limit.isIsolating() && !isIsolated(queueId));
     }
 
     void startWaitingEnqueues() {
+        if (limit.isIsolating() && !rotation.isEmpty()) startOtherQueues();
         while (!rotation.isEmpty() && releasedWeight < limit.getBacklogLimit()) {
+            long nowNanos = context.getNanos();
+            if (nextStartNanos > nowNanos) {
+                pacingTimer.scheduleBy(Math.max(nextStartNanos, nowNanos + PACING_PERIOD));
+                return;
+            }
             WaitingQueue queue = rotation.remove();
             Enqueue enqueue = removeFirst(queue);
             if (!queue.enqueues.isEmpty()) rotation.add(queue);
             floodDetector.recordStart(enqueue.request.getRequest());
             enqueue.hasWaited = true;
-            enqueue.sinceNanos = context.getNanos();
+            enqueue.sinceNanos = nowNanos;
+            nextStartNanos = Math.max(nextStartNanos, nowNanos - Math.max(PACING_PERIOD, limit.getMaxBurstNanos()))
+                    + (long) (enqueue.weight * limit.getStartIntervalNanos());
             releasedWeight += enqueue.weight;
             enqueue.handler.accept(enqueue.request, enqueue);
         }
     }
 
+    /** A queue that has waited once would otherwise stay behind the low limit of the flooded one. */
+    private void startOtherQueues() {
+        for (int count = rotation.size(); count > 0; count--) {
+            WaitingQueue queue = rotation.remove();
+            while (!queue.enqueues.isEmpty() && mayStartImmediately(queue.queueId))
+                startImmediately(removeFirst(queue));
+            if (!queue.enqueues.isEmpty()) rotation.add(queue);
+        }
+    }
+
+    private boolean mayStartImmediately(long queueId) {
+        return immediateWeight < limit.getLimit(releasedWeight) && !isIsolated(queueId);
+    }
+
+    private boolean isIsolated(long queueId) {
+        return limit.isIsolating() && queueId == floodedQueueId;
+    }
+
+    private void startImmediately(Enqueue enqueue) {
+        immediateWeight += enqueue.weight;
+        lastImmediateNanos = context.getNanos();
+        enqueue.sinceNanos = lastImmediateNanos;
+        enqueue.handler.accept(enqueue.request, enqueue);
+    }
+
     /** Beyond the capacity, there is room only for queues with clearly fewer waiting enqueues than the average. */
-    private boolean isFull(long queueWeight) {
+    private boolean isFull(long queueId, long queueWeight) {
         int maxWeight = context.options.maxPendingEnqueues();
         long capacity = Math.max(1, maxWeight / 2);
-        if (limit.isOverloaded()) capacity = Math.min(capacity, limit.estimateThroughput(OVERLOADED_WAIT));
+        long waitNanos = isIsolated(queueId) ? ISOLATED_WAIT : OVERLOADED_WAIT;
+        if (limit.isOverloaded()) capacity = Math.min(capacity, limit.estimateThroughput(waitNanos));
         if (ownerWaitingWeight.getAsInt() >= maxWeight) return true;
         if (waitingWeight < capacity) return false;
         return rotation.size() >= capacity || queueWeight * rotation.size() >= waitingWeight - waitingWeight / 4;
@@ -167,17 +214,18 @@ final class EnqueueScheduler {
         limit.recordBacklogCount(releasedWeight);
         long nowNanos = context.getNanos();
         if (isCommitted && limit.recordLatency(enqueue.sinceNanos, nowNanos, enqueue.weight)) {
-            if (floodDetector.checkFlooded(nowNanos)
-                    && isOneQueueDominant()
-                    && nowNanos - lastImmediateNanos < SECOND) {
-                isolationEndNanos = nowNanos + MIN_ISOLATION;
-            }
+            if (floodDetector.checkFlooded(nowNanos) && nowNanos - lastImmediateNanos < SECOND) isolateDominantQueue();
             limit.adjustLimits(waitingWeight, nowNanos < isolationEndNanos);
         }
     }
 
-    private boolean isOneQueueDominant() {
-        return rotation.stream().anyMatch(queue -> queue.weight > 0.9 * waitingWeight);
+    private void isolateDominantQueue() {
+        for (WaitingQueue queue : rotation) {
+            if (queue.queueId == SHARED_QUEUE_ID || queue.weight <= 0.9 * waitingWeight) continue;
+            floodedQueueId = queue.queueId;
+            floodedShard = queue.enqueues.element().request.getShard();
+            isolationEndNanos = context.getNanos() + MIN_ISOLATION;
+        }
     }
 
     private Enqueue removeFirst(WaitingQueue queue) {

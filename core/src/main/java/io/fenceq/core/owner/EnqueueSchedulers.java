@@ -29,8 +29,8 @@ final class EnqueueSchedulers {
     }
 
     /** Returns whether a backlog of {@code shard} may add to the owner's {@code pendingCount} uncommitted hand-outs. */
-    boolean admitHandOut(int shard, long readyCount, int pendingCount) {
-        return getScheduler(shard).admitHandOut(readyCount, pendingCount / schedulers.size());
+    boolean admitHandOut(int shard, long queueId, long readyCount, int pendingCount) {
+        return getScheduler(shard).admitHandOut(queueId, readyCount, pendingCount / schedulers.size());
     }
 
     private int sumWaitingWeight() {

@@ -105,7 +105,10 @@ public final class Owner {
         else if (request.hasDescribeOwner())
             describeOwner(request.getDescribeOwner().getHistorySeconds(), responder);
         else {
-            membership.recordRequests(request.getShard(), Math.max(1, request.getQueueIdsCount()));
+            // An isolated queue takes whatever capacity is spare. As load, it would push the other shards to other
+            // brokers.
+            if (!enqueues.getScheduler(request.getShard()).hasIsolatedQueue(request.getShard()))
+                membership.recordRequests(request.getShard(), Math.max(1, request.getQueueIdsCount()));
             shard.handleRequest(request, responder);
         }
     }

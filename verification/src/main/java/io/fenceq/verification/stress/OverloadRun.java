@@ -21,11 +21,17 @@ public final class OverloadRun {
 
     /** The size of a run. {@code loadFactor} is the overload as a multiple of the measured capacity. */
     public record Options(
-            int queueCount, int slotCount, double loadFactor, int warmUpSeconds, int seconds, int stalledTaskCount) {
+            int queueCount,
+            int slotCount,
+            double loadFactor,
+            int warmUpSeconds,
+            int seconds,
+            int isolationSeconds,
+            int stalledTaskCount) {
         public Options {
             checkArgument(
-                    queueCount > 0 && slotCount > 0 && loadFactor > 0 && seconds > 0,
-                    "--queues, --slots, --load-factor and --seconds must be positive");
+                    queueCount > 0 && slotCount > 0 && loadFactor > 0 && seconds > 0 && isolationSeconds > 0,
+                    "--queues, --slots, --load-factor, --seconds and --isolation-seconds must be positive");
         }
     }
 
@@ -62,7 +68,7 @@ public final class OverloadRun {
             run.overloadAllQueues();
             run.offerHalfOfCapacity();
             run.floodOneQueue(flood);
-            output.accept(run.addStalledClients(run.capacity, options.stalledTaskCount, options.seconds));
+            output.accept(run.addStalledClients(run.capacity, options.stalledTaskCount, options.isolationSeconds));
             load.checkDeliveries();
             flood.checkDeliveries();
             output.accept("PASSED");
@@ -101,16 +107,16 @@ public final class OverloadRun {
     }
 
     private void offerHalfOfCapacity() throws IOException, InterruptedException {
-        QueueLoad.Step step = load.startStep(capacity / 2, options.seconds);
-        String latency = measureLatency("other queues'", options.seconds);
+        QueueLoad.Step step = load.startStep(capacity / 2, options.isolationSeconds);
+        String latency = measureLatency("other queues'", options.isolationSeconds);
         output.accept("Half of capacity: " + step.awaitResult().format(capacity) + latency);
     }
 
     private void floodOneQueue(QueueLoad flood) throws IOException, InterruptedException {
-        QueueLoad.Step step = load.startStep(capacity / 2, ONSET_SECONDS + options.seconds);
+        QueueLoad.Step step = load.startStep(capacity / 2, ONSET_SECONDS + options.isolationSeconds);
         QueueLoad.Step floodStep =
-                flood.startStep(options.loadFactor * capacity - capacity / 2, ONSET_SECONDS + options.seconds);
-        String latency = measureLatencyAfterOnset(options.seconds);
+                flood.startStep(options.loadFactor * capacity - capacity / 2, ONSET_SECONDS + options.isolationSeconds);
+        String latency = measureLatencyAfterOnset(options.isolationSeconds);
         output.accept(
                 "Half of capacity beside a flooded queue: " + step.awaitResult().format(capacity) + latency);
         output.accept("The flooded queue: " + floodStep.awaitResult().format(capacity));

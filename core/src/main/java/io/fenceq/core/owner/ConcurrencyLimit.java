@@ -306,7 +306,8 @@ final class ConcurrencyLimit {
             baseNanos = sampleNanos;
         }
         if (!isOverloaded && wasBaseTooLow) {
-            limit = Math.max(limit, idleLimit);
+            // A longer latency needs more concurrency for the same rate, and samples are now rare.
+            limit = Math.max(limit, maxLimit / 2.0);
             backlogLimit = limit;
             catchUpEndNanos = context.getNanos() + Math.min((long) (20 * sampleNanos), MAX_CATCH_UP);
         } else {

@@ -39,6 +39,8 @@
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- Most tests end before the optimizing compiler pays off. .ci/run sets 4, since optimized code can expose other races. -->
+    <test.compilerLevel>1</test.compilerLevel>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
   </properties>
 
@@ -89,6 +91,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <argLine>-XX:TieredStopAtLevel=${test.compilerLevel}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <!-- Applies to each test and lifecycle method without @Timeout. -->

@@ -6,6 +6,11 @@
   <artifactId>fenceq-cli</artifactId>
   <description>The fenceq command.</description>
 
+  <properties>
+    <!-- These tests wait for timeouts and for nodes much of the time, so one JVM leaves even 2 cores partly idle. -->
+    <forkCount>2</forkCount>
+  </properties>
+
   <dependencies>
     <!-- First on the class path: the class archive cannot hold it, and a search would open every jar before it. -->
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
@@ -42,7 +47,10 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>"-XX:SharedArchiveFile=${project.build.directory}/nodes.jsa" -Xlog:cds*=off</argLine>
+          <argLine>-XX:TieredStopAtLevel=${test.compilerLevel} "-XX:SharedArchiveFile=${project.build.directory}/nodes.jsa" -Xlog:cds*=off</argLine>
+          <environmentVariables>
+            <FENCEQ_JAVA_OPTIONS>-XX:TieredStopAtLevel=${test.compilerLevel}</FENCEQ_JAVA_OPTIONS>
+          </environmentVariables>
           <systemPropertyVariables>
             <fenceq.classArchive>${project.build.directory}/nodes.jsa</fenceq.classArchive>
           </systemPropertyVariables>

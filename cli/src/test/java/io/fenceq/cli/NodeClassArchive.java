@@ -1,11 +1,15 @@
 package io.fenceq.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,13 +24,19 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * archive that this JVM's options in pom.xml name, and that {@link NodeJvm} passes on.
  */
 final class NodeClassArchive implements BeforeAllCallback {
-    private static boolean isCreated;
-
     @Override
     public void beforeAll(ExtensionContext context) throws IOException, InterruptedException {
         String archivePath = System.getProperty("fenceq.classArchive");
-        if (archivePath == null || isCreated) return;
-        isCreated = true;
+        if (archivePath == null) return;
+        // The first of the concurrent test JVMs creates it.
+        try (FileChannel lockFile = FileChannel.open(Path.of(archivePath + ".lock"), CREATE, WRITE)) {
+            lockFile.lock();
+            if (new File(archivePath).lastModified()
+                    < ManagementFactory.getRuntimeMXBean().getStartTime()) createArchive(archivePath);
+        }
+    }
+
+    private static void createArchive(String archivePath) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(Path.of("target"), "training");
         List<Path> classPath = NodeJvm.getClassPath();
         runJava(

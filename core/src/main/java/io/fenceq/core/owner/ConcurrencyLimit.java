@@ -307,7 +307,7 @@ final class ConcurrencyLimit {
         }
         if (!isOverloaded && wasBaseTooLow) {
             // A longer latency needs more concurrency for the same rate, and samples are now rare.
-            limit = Math.max(limit, maxLimit / 2.0);
+            limit = Math.max(limit, 1.5 * idleLimit);
             backlogLimit = limit;
             catchUpEndNanos = context.getNanos() + Math.min((long) (20 * sampleNanos), MAX_CATCH_UP);
         } else {

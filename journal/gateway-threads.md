@@ -57,6 +57,7 @@ trip. These attempts on that loop (10.6 µs for both roles, at the 2nd percentil
 | Reading the clocks once per event | 10.3 | Yes: it also makes time behave as in the simulation |
 
 A large gain would need rows and peer frames without protobuf objects, which means hand-written codecs for about ten messages.
+That turned out to be wrong; see [owner-cost.md](owner-cost.md).
 
 ## Other runs with gateway threads
 

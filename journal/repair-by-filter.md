@@ -8,7 +8,7 @@ suggested two consequences, and `RepairTest` reproduced both:
 - Cancelling the `ready` tasks of 3 keys with `releaseSuccessors`, in pages of 2, cancelled all 9 tasks. The dry run had listed 3.
 - Redriving tasks that were dead-lettered again between pages never ended, because each redrive gives a higher ID.
 
-The earlier tests used one page or a paused queue. The simulated operator sends only first pages.
+The earlier tests used one page or a paused queue. The simulated operator sent only first pages.
 
 ## Options
 
@@ -22,3 +22,6 @@ The earlier tests used one page or a paused queue. The simulated operator sends 
 The first scan of a partition allocates an unused task ID, which the page token carries. Later scans end at it. A cancellation that releases a
 key stores another unused ID in the key's row, and a scan omits the tasks of keys with a higher one. IDs increase across owners and restores. The
 mark is on the key, not on the successor, because workers may complete that successor before the next page. A completion does not write it.
+
+The simulated operator now follows every page, and `ChangesApplyOnce` checks both rules. Without the fix, 6 of 2,000 seeds fail. With it, 1 of 6,000 still
+failed: a filter with an ordering key pages through that key's successors instead of the state index. That filter now ends after one page unless its state is `waiting`.

@@ -156,6 +156,15 @@ class RepairTest {
     }
 
     @Test
+    void cancelsOnlyTheCurrentTaskOfAKeyWhileItsSuccessorsRun() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "a-1", "a-2", "a-3", "a-4");
+        String filter = "action: CANCEL successors: RELEASE_SUCCESSORS state: READY ordering_key: 'a' page_size: 1";
+
+        assertEquals(List.of("a-1"), repairAll(filter, () -> broker.leaseTasks().forEach(broker::completeTask)));
+    }
+
+    @Test
     void redrivesEachTaskOnceAlthoughItIsDeadLetteredAgainBeforeTheLastPage() {
         broker.createQueue("q", "dead_letter: true");
         for (String key : List.of("a", "b", "c")) broker.enqueueTasks("q", key, key);

@@ -135,7 +135,9 @@ final class TaskListings {
                 if (key.getCurrentTask().getTaskId() > Paging.parseTaskId(repair.getPageToken())) {
                     tasks.add(0, key.getCurrentTask());
                 }
-                onPage.accept(tasks, key.getNextPageToken());
+                // In any other state only the current task can match, and on a later page that would be a released
+                // successor.
+                onPage.accept(tasks, repair.getState() == TaskState.WAITING ? key.getNextPageToken() : "");
             }
         });
         if (repair.hasOrderingKey() && repair.getState() != TaskState.DEAD_LETTERED) {

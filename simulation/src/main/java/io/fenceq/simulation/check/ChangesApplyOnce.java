@@ -10,9 +10,12 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.RowKeys;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
 import java.util.HashMap;
@@ -27,7 +30,8 @@ import java.util.function.Predicate;
 
 /**
  * A delayed copy of an operator's request changes nothing. Every change of the catalog or of a key's pause needs a call
- * that asks for it and that no copy has answered definitely yet. A retry or redrive occurs once in a task's history.
+ * that asks for it and that no copy has answered definitely yet. A retry or redrive occurs once in a task's history,
+ * and a cancellation by filter releases each key once.
  */
 final class ChangesApplyOnce implements Invariant {
     private final CommittedState state;
@@ -36,6 +40,7 @@ final class ChangesApplyOnce implements Invariant {
     private final Map<String, Request> openCallsById = new LinkedHashMap<>();
     private final Map<Long, QueueDescriptor> previousQueuesById = new HashMap<>();
     private final Map<Integer, Set<ByteString>> pausedKeysByShard = new HashMap<>();
+    private final Map<String, Set<CommittedTask.KeyId>> releasedKeysByReason = new HashMap<>();
 
     ChangesApplyOnce(CommittedState state) {
         this.state = state;
@@ -43,6 +48,12 @@ final class ChangesApplyOnce implements Invariant {
 
     @Override
     public Consumer<Response> observeRequest(Request request) {
+        RepairTasksRequest repair = request.getRepairTasks();
+        if (repair.getSuccessors() == SuccessorAction.RELEASE_SUCCESSORS
+                && repair.getState() != TaskState.WAITING
+                && repair.getState() != TaskState.DEAD_LETTERED) {
+            releasedKeysByReason.putIfAbsent(repair.getReason(), new HashSet<>());
+        }
         if (!Changes.isChange(request)) return ANY_RESPONSE;
         String requestId = Changes.getRequestId(request);
         String callId = requestId.isEmpty() ? "call" + callIds.size() : requestId;
@@ -63,7 +74,10 @@ final class ChangesApplyOnce implements Invariant {
             }
         }
         checkPausedKeys(commit.shard());
-        for (AppliedCommit.TaskChange change : commit.changes()) checkRepairs(change.task());
+        for (AppliedCommit.TaskChange change : commit.changes()) {
+            checkRepairs(change.task());
+            if (change.hasEntered(TaskState.CANCELLED)) checkRelease(change.task());
+        }
     }
 
     private void checkQueue(QueueDescriptor previous, QueueDescriptor queue) {
@@ -122,6 +136,17 @@ final class ChangesApplyOnce implements Invariant {
                 .filter(reason -> !reason.isEmpty())
                 .toList();
         checkInvariant(Set.copyOf(reasons).size() == reasons.size(), "a repair of %s applied twice: %s", task, reasons);
+    }
+
+    private void checkRelease(CommittedTask task) {
+        String reason =
+                task.record.getHistory(task.record.getHistoryCount() - 1).getDetail();
+        Set<CommittedTask.KeyId> releasedKeys = releasedKeysByReason.get(reason);
+        checkInvariant(
+                releasedKeys == null || task.key == null || releasedKeys.add(task.key),
+                "%s cancelled %s, a successor that it had released",
+                reason,
+                task);
     }
 
     private void checkOpenUpdate(Predicate<UpdateQueueRequest> isCause, String subject, QueueDescriptor queue) {

@@ -33,6 +33,8 @@ final class Operator {
             TaskState.BLOCKED,
             TaskState.DEAD_LETTERED);
 
+    private static final long MAX_PAGE_INTERVAL_NANOS = 100 * Scheduler.MILLI;
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final QueueSet queueSet;
@@ -301,6 +303,20 @@ final class Operator {
         if (request.hasRepairTask() && request.getRepairTask().getAction() != RepairAction.CANCEL)
             request.getRepairTaskBuilder().setReason("repair" + repairCount++);
         if (request.hasRepairTasks()) request.getRepairTasksBuilder().setReason("repair" + repairCount++);
-        var unused = scheduler.drawElement(cluster.getBrokers()).submit("operator", request.build());
+        submitPages(request);
+    }
+
+    /** Follows a repair by filter to its last page. A page token need not fit a queue that has been created again. */
+    private void submitPages(Request.Builder request) {
+        var unused = scheduler
+                .drawElement(cluster.getBrokers())
+                .submit("operator", request.build())
+                .thenAccept(response -> {
+                    String pageToken = response.getRepairTasks().getNextPageToken();
+                    if (pageToken.isEmpty()
+                            || request.getRepairTasks().getQueue().equals(QueueSet.TRANSIENT_QUEUE)) return;
+                    request.getRepairTasksBuilder().setPageToken(pageToken);
+                    scheduler.schedule(scheduler.drawNanos(1_000, MAX_PAGE_INTERVAL_NANOS), () -> submitPages(request));
+                });
     }
 }

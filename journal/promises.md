@@ -78,7 +78,12 @@ watermarks. Every run in the table includes the added fault.
 
 `chaos --seconds 480 --rate 5000 --seed 61` on 635aa31 **failed to drain** within 120 s, without a violation. The workload's 640 slots completed
 about 9,000 tasks/s without faults and far fewer with them, on a machine with a load average of 80; 184,949 tasks were left and still
-falling. It was not repeated. `chaos --seed 62` at the default rate passed on b3824bc.
+falling. `chaos --seed 62` at the default rate passed on b3824bc.
+
+Seed 61 was later run twice on 6 cores that other processes also used (load average 50). Under the faults, the repeatedly restarted JVMs completed only
+240 to 490 tasks/s. With the default 120 s the run failed again, with 1,005,199 tasks left and a steady 5,000 tasks/s. With `--set drainTimeoutSeconds=900` it
+passed: all 1,739,988 tasks were finished 374 s after the load ended, and the rate stayed between 2,600 and 6,800 tasks/s until only the deepest keys
+were left. So the backlog exceeded what the machine could drain in time; no task or queue was stuck.
 
 ## Review of the changes since 0.1.0
 

@@ -132,6 +132,7 @@ final class BenchCommand implements Callable<Integer> {
         }
         return new RunOptions(
                 connection.getAddresses(),
+                connection.getAddresses(),
                 connection.loadSecurity(),
                 seed,
                 generatorIndex,

@@ -111,8 +111,10 @@ final class ChaosCommand implements Callable<Integer> {
     private RunResult runWithFaults(Workload workload, ChaosCluster chaosCluster)
             throws IOException, InterruptedException {
         LocalCluster cluster = chaosCluster.getTemporaryCluster().getCluster();
-        try (var run =
-                LoadRun.start(workload, RunOptions.of(chaosCluster.getClientAddresses(), seed, report::printLine))) {
+        try (var run = LoadRun.start(
+                workload,
+                RunOptions.of(
+                        chaosCluster.getClientAddresses(), cluster.getHttpAddresses(), seed, report::printLine))) {
             Thread.sleep(TimeUnit.SECONDS.toMillis(workload.warmupSeconds()));
             long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(workload.measuredSeconds());
             var injector = new FaultInjector(chaosCluster, run, isSoak ? SOAK_SPARED_NODES : List.of());

@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a workload against a cluster: set-up, open-loop load with a checked history, and a drain. */
@@ -70,6 +71,7 @@ public final class LoadRun implements AutoCloseable {
     private final HistoryChecker checker;
     private final ClientResources resources;
     private final List<FenceqClient> clients;
+    private final List<FenceqClient> directClients;
     private final BrokerMetrics brokerMetrics;
     private final QueueAdmin queues;
     private final @Nullable UnaryClients unaryClients;
@@ -94,9 +96,10 @@ public final class LoadRun implements AutoCloseable {
                 new RunContext(workload, new TaskCodec(workload, options.generatorIndex()), checker, statistics, timer);
         int processorCount = Runtime.getRuntime().availableProcessors();
         resources = ClientResources.create(Math.max(1, Math.min(processorCount / 2, computeEventLoopDemand(workload))));
-        clients = IntStream.range(0, options.addresses().size())
-                .mapToObj(index -> FenceqClient.connect(createClientOptions(index)))
-                .toList();
+        clients = connectClients(options.addresses());
+        directClients = options.directAddresses().equals(options.addresses())
+                ? clients
+                : connectClients(options.directAddresses());
         serverCpu = new CpuMeter(options.serverPids());
         brokerMetrics = new BrokerMetrics(options.addresses(), options.security());
         queues = new QueueAdmin(context, clients.subList(0, Math.min(clients.size(), MAX_ADMIN_CLIENTS)), CALL_TIMEOUT);
@@ -105,7 +108,7 @@ public final class LoadRun implements AutoCloseable {
         producers = new ProducerPool(
                 context,
                 new ArrivalSchedule(workload, options.seed() + options.generatorIndex()),
-                this::createClientOptions,
+                index -> createClientOptions(options.addresses(), index),
                 workload.usesSqs() ? new SqsProducers(context, options.addresses()) : null,
                 unaryClients);
         operator = new Operator(context, clients.get(0));
@@ -113,7 +116,7 @@ public final class LoadRun implements AutoCloseable {
                 ? new SqsConsumers(context, options.addresses())
                 : unaryClients != null
                         ? new UnaryWorkers(context, unaryClients)
-                        : new WorkerPool(context, clients, operator);
+                        : new WorkerPool(context, clients, directClients, operator);
     }
 
     /** Keeps each event loop mostly idle, because time spent in its queue counts as dispatch latency. */
@@ -123,8 +126,13 @@ public final class LoadRun implements AutoCloseable {
                 + workload.workers().count() / 1000;
     }
 
-    private ClientOptions createClientOptions(int clientIndex) {
-        List<String> addresses = options.addresses();
+    private List<FenceqClient> connectClients(List<String> addresses) {
+        return IntStream.range(0, addresses.size())
+                .mapToObj(index -> FenceqClient.connect(createClientOptions(addresses, index)))
+                .toList();
+    }
+
+    private ClientOptions createClientOptions(List<String> addresses, int clientIndex) {
         int offset = options.generatorIndex() * workload.producerCount();
         return ClientOptions.of(addresses)
                 .withPreferredAddress(addresses.get((offset + clientIndex) % addresses.size()))
@@ -310,7 +318,7 @@ public final class LoadRun implements AutoCloseable {
         producers.close();
         workers.close();
         operator.close();
-        clients.forEach(FenceqClient::close);
+        Stream.concat(clients.stream(), directClients.stream()).distinct().forEach(FenceqClient::close);
         resources.close();
         if (unaryClients != null) unaryClients.close();
         timer.stop();

@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
 /** The SDK workers of a run, each with its own connection. */
 final class WorkerPool implements Workers {
     private static final int MAX_CONNECTING_WORKERS = 250;
+    /** A fault proxy takes two threads per connection, so further workers connect directly. */
+    private static final int MAX_PROXIED_WORKERS = 300;
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
     private static final long MAX_RETRY_DELAY_MILLIS = 300;
     private static final CompletionStage<?> COMPLETED = CompletableFuture.completedFuture(null);
@@ -25,6 +28,7 @@ final class WorkerPool implements Workers {
     private final RunContext context;
     private final Workload.Workers settings;
     private final List<FenceqClient> clients;
+    private final List<FenceqClient> directClients;
     private final Operator operator;
     private final List<Worker> workers = new ArrayList<>();
     private final List<Worker> stoppingWorkers = new ArrayList<>();
@@ -32,11 +36,12 @@ final class WorkerPool implements Workers {
     private int startedWorkerCount;
 
     /** The workers are spread evenly over {@code clients}. */
-    WorkerPool(RunContext context, List<FenceqClient> clients, Operator operator) {
+    WorkerPool(RunContext context, List<FenceqClient> clients, List<FenceqClient> directClients, Operator operator) {
         this.operator = operator;
         this.context = context;
         this.settings = context.workload().workers();
         this.clients = clients;
+        this.directClients = directClients;
     }
 
     @Override
@@ -92,7 +97,7 @@ final class WorkerPool implements Workers {
         // The workers of a pool take consecutive brokers, and the next pool continues after them.
         int poolSize = (settings.count() + settings.poolCount() - 1) / settings.poolCount();
         int position = index % settings.poolCount() * poolSize + index / settings.poolCount();
-        FenceqClient client = clients.get(position % clients.size());
+        FenceqClient client = (index < MAX_PROXIED_WORKERS ? clients : directClients).get(position % clients.size());
         return client.startAsyncWorker(List.of(context.codec().getSubscription(index)), options, this::handleTask);
     }
 

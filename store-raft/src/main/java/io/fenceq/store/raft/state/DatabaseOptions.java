@@ -97,7 +97,8 @@ final class DatabaseOptions implements AutoCloseable {
                 // Only the lookups of retained rows mostly miss.
                 .setOptimizeFiltersForHits(family != RowFamily.RETAINED)
                 .setMemtableWholeKeyFiltering(true)
-                .setMemtablePrefixBloomSizeRatio(0.02)
+                // Most inserts are of scanned rows, which are rarely read by key, and a filter costs each a cache miss.
+                .setMemtablePrefixBloomSizeRatio(family == RowFamily.SCANNED ? 0 : 0.02)
                 // Compaction rewrites all of the base level, so it waits for about as much new data as that level
                 // holds.
                 .setLevel0FileNumCompactionTrigger(8)

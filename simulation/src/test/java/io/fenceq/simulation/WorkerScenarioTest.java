@@ -4,9 +4,12 @@ import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.client.Task;
+import io.fenceq.client.WorkerOptions;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.simulation.runtime.Node;
+import io.fenceq.simulation.runtime.SimulatedStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -73,6 +76,43 @@ class WorkerScenarioTest {
 
         assertEquals(20, handledTasks.size());
         assertEquals(2, handledTasks.stream().map(Task::partition).distinct().count());
+    }
+
+    /** After a cut, TCP can take seconds to report that the worker has closed its connection. */
+    @Test
+    void handsNoTaskToWorkerThatLeftWhileItsBrokerWasCutOff() {
+        var scenario = new Scenario(3, 8);
+        SimulatedBroker broker = scenario.getOtherBroker();
+        scenario.startWorker("worker", broker, WorkerOptions.getDefaults().withConcurrency(32), this::completeAtOnce);
+        for (int index = 0; index < 20; index++) scenario.enqueueTask("key" + index, "before" + index);
+        scenario.runUntil(scenario.cluster.getState()::isDrained);
+        handledTasks.clear();
+        String name = broker.getNode().getName();
+        List<String> nodeNames = new ArrayList<>(List.of(SimulatedStore.NAME));
+        scenario.cluster
+                .getBrokers()
+                .forEach(peer -> nodeNames.add(peer.getNode().getName()));
+        nodeNames.remove(name);
+        for (String other : nodeNames) {
+            scenario.cluster.getNetwork().block(name, other);
+            scenario.cluster.getNetwork().block(other, name);
+        }
+        // The worker moves once the others have closed their links, so no report of its move can reach the broker.
+        scenario.scheduler.runFor(1_000 * MILLI);
+        scenario.cluster.getNetwork().block(name, "worker");
+        scenario.cluster.getNetwork().block("worker", name);
+        scenario.scheduler.runFor(1_700 * MILLI);
+
+        for (String other : nodeNames) {
+            scenario.cluster.getNetwork().unblock(name, other);
+            scenario.cluster.getNetwork().unblock(other, name);
+        }
+        scenario.scheduler.runFor(500 * MILLI);
+        for (int index = 0; index < 20; index++) {
+            var unused = scenario.submit(broker, Scenario.createEnqueue("key" + index, "task" + index));
+        }
+        scenario.runUntil(() -> handledTasks.size() == 20);
+        assertEquals(Collections.nCopies(20, 1), getHandledAttempts());
     }
 
     private CompletionStage<?> completeAtOnce(Task task) {

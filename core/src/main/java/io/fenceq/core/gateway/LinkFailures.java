@@ -35,6 +35,14 @@ final class LinkFailures {
         return silentCheckCountsByIncarnation.containsKey(incarnation);
     }
 
+    /** Returns whether the links to all other owners have failed. With only one, that owner is the likelier cause. */
+    boolean haveAllPeersFailed() {
+        return silentCheckCountsByIncarnation.size() > 1
+                && router.membership.getLinkTargets().stream()
+                        .map(Member::incarnation)
+                        .allMatch(peer -> peer == router.membership.getIncarnation() || hasFailed(peer));
+    }
+
     /** Returns whether placement has excluded this broker, and kept one that this gateway does not reach. */
     boolean isCutOff() {
         return router.membership.isExcluded(router.membership.getIncarnation())

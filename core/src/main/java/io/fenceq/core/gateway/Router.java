@@ -146,10 +146,15 @@ final class Router {
         highestPeerViewVersion = Math.max(highestPeerViewVersion, version);
     }
 
-    /** Returns whether this broker cannot reach the store although another broker can, or cannot reach an owner. */
+    /**
+     * Returns whether this broker cannot reach an owner, or cannot reach the store although another broker can, or
+     * reaches no other node. In the last case its workers may have moved without its knowledge, and it must not pull
+     * tasks for them once the network is back.
+     */
     boolean isIsolated() {
-        return (highestPeerViewVersion > membership.getView().version() && !membership.isViewFresh())
-                || failures.isCutOff();
+        if (failures.isCutOff()) return true;
+        return !membership.isViewFresh()
+                && (highestPeerViewVersion > membership.getView().version() || failures.haveAllPeersFailed());
     }
 
     void handleResponse(Step step, ShardResponse response) {

@@ -15,7 +15,8 @@ restart of 400. The class data sharing archive was already in use; it saves pars
 | A private cluster with a real store node | Not built. It would warm the store client too, but a broker would need a directory and RocksDB. |
 
 The private cluster has two brokers on loopback, the in-memory store and the Java SDK. The second broker takes shards over, and workers
-are replaced eight times, so the code of a join has run as well. TLS, HTTP/JSON and the store client stay cold.
+are replaced eight times, so the code of a join has run as well. TLS, HTTP/JSON and the store client stay cold. That was not
+enough for a later hand-over, so the warm-up now [replaces its broker repeatedly](failover.md).
 
 The warm-up comes before the ports open, because a refused connection sends a client to another broker at once. It is off with fewer than
 four cores, where the compiler would not finish in 3 s, and in `cluster up`, whose nodes all start before any load.

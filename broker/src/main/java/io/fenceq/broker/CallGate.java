@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the core. At the stop, the port closes first, and each connection closes after a response instead of before a request.
  */
 final class CallGate implements DecoratingHttpServiceFunction {
-    /** Calls wait for the core until this long after the start. The store is then taken to be unreachable. */
+    /** Calls wait for the core until this long after the port opens. The store is then taken to be unreachable. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(5);
 
     /** A connection without a call for this long is idle, and can close without meeting a request. */
@@ -30,8 +30,7 @@ final class CallGate implements DecoratingHttpServiceFunction {
     private static final Set<String> EXEMPT_PATHS = Set.of("/healthz", "/readyz", "/metrics", StreamApi.PATH);
     private static final String GRPC_META_SERVICE_PREFIX = "/grpc.";
 
-    private final CompletableFuture<Boolean> opened =
-            new CompletableFuture<Boolean>().completeOnTimeout(false, START_TIMEOUT.toMillis(), MILLISECONDS);
+    private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final AtomicInteger callCount = new AtomicInteger();
     private volatile @Nullable Channel listeningChannel;
     private volatile boolean isStopping;
@@ -41,6 +40,11 @@ final class CallGate implements DecoratingHttpServiceFunction {
     void observeConnection(ChannelPipeline pipeline) {
         listeningChannel = pipeline.channel().parent();
         if (isStopping) closePort();
+    }
+
+    /** Call it once the port is open: on a busy machine, building the server takes most of the timeout. */
+    void startTimeout() {
+        var unused = opened.completeOnTimeout(false, START_TIMEOUT.toMillis(), MILLISECONDS);
     }
 
     /** Lets the waiting calls proceed. */

@@ -88,6 +88,7 @@ final class ClientServer {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
+        callGate.startTimeout();
     }
 
     List<RoleLoop<Gateway>> getGatewayLoops() {

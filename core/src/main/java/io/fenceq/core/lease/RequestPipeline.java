@@ -27,6 +27,7 @@ final class RequestPipeline<O, R> {
     private static final long MAX_LATE_LATENCY = 500 * MILLISECOND;
     // Covers a GC pause or a slow fsync.
     private static final long PIPELINED_DEADLINE_EXTENSION = 10 * MILLISECOND;
+    private static final long MAX_FAST_STORE_LATENCY = 2 * MILLISECOND;
     private static final long NANOS_PER_BYTE = 10;
     // A large request is a sign of a saturated or cold store, which its resending would burden further.
     private static final long LARGE_REQUEST_BYTES = 32 << 10;
@@ -147,8 +148,10 @@ final class RequestPipeline<O, R> {
         return stalledBytes >= context.options.maxBatchBytes() / MAX_BATCH_BYTES_PER_STALLED_BYTE;
     }
 
+    /** A store that answers quickly is near and has spare capacity, so smaller requests are worth their cost. */
     private int getMaxRequestsInFlight() {
-        return context.options.maxRequestsInFlight() * (isBacklogged ? kind.backlogWindowFactor() : 1);
+        if (isBacklogged) return context.options.maxRequestsInFlight() * kind.backlogWindowFactor();
+        return context.options.maxRequestsInFlight() * (medianNanos < MAX_FAST_STORE_LATENCY ? 2 : 1);
     }
 
     private void send(Request<O, R> request) {

@@ -78,6 +78,23 @@ class RequestPipelineTest {
         assertEquals(List.of("lost"), overdueOperations);
     }
 
+    @Test
+    void doublesWindowOnlyForFastStore() {
+        int windowSize = context.options.maxRequestsInFlight();
+        establishLatency(3);
+        for (int i = 0; i < windowSize; i++) submitOperations("operation");
+        submitOperations("waiting");
+        assertEquals(windowSize, sentCallbacks.size());
+        while (!sentCallbacks.isEmpty()) {
+            answerRequest(0);
+            pipeline.flush();
+        }
+
+        establishLatency(1);
+        for (int i = 0; i <= 2 * windowSize; i++) submitOperations("operation");
+        assertEquals(2 * windowSize, sentCallbacks.size());
+    }
+
     private void establishLatency(int latencyMillis) {
         for (int i = 0; i < 100; i++) {
             submitOperations("operation");

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * Packs commands into log entries, on the event loop. An idle group appends a command within the same loop iteration.
- * A busy group starts one entry per {@link #MIN_ENTRY_INTERVAL_NANOS}, or one whenever it is full, because an entry costs
+ * A busy group starts one entry per {@link EntryInterval}, or one whenever it is full, because an entry costs
  * an fsync and several thread wake-ups on every replica, whatever its size. See journal/commit-path.md.
  *
  * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands.
@@ -24,7 +24,6 @@ final class ProposalBatcher<R> {
     static final byte CHECKSUM_ENTRY = 2;
 
     private static final int MAX_ENTRIES_IN_FLIGHT = 3;
-    private static final long MIN_ENTRY_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
@@ -38,6 +37,7 @@ final class ProposalBatcher<R> {
     private final Leadership leadership;
     private final Consumer<Task> appender;
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
+    private final EntryInterval interval = new EntryInterval(System.nanoTime());
     private boolean isAppendQueued;
     private boolean isTimerRunning;
     private long waitingBytes;
@@ -127,7 +127,8 @@ final class ProposalBatcher<R> {
         }
         entriesInFlight++;
         bytesInFlight = getBytesInFlight() + entryBytes;
-        nextEntryNanos = System.nanoTime() + MIN_ENTRY_INTERVAL_NANOS;
+        long nowNanos = System.nanoTime();
+        nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
         appender.accept(new Task(entry.flip(), batch, leadership.getTerm()));
     }
 

@@ -40,6 +40,8 @@ final class NodeJvm {
                 .splitToList(System.getenv().getOrDefault("FENCEQ_JAVA_OPTIONS", ""));
         int coreCount = Runtime.getRuntime().availableProcessors();
         int coresPerNode = coreCount / nodeCount;
+        boolean reservesHeap = 2 * coreCount >= 3 * nodeCount;
+        boolean isStore = role.equals(ClusterNode.STORE_ROLE);
         for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
             if (option.startsWith("-XX:SharedArchiveFile=")) command.add(option);
         }
@@ -47,13 +49,14 @@ final class NodeJvm {
         // barriers of a concurrent collector would cost more. See journal/jvm-options.md.
         if (userOptions.stream().noneMatch(option -> option.matches("-XX:.Use.+GC"))) {
             // A store node keeps its mutation buffers in the old generation.
-            command.addAll(
-                    List.of("-XX:+UseParallelGC", "-XX:NewRatio=" + (role.equals(ClusterNode.STORE_ROLE) ? 2 : 1)));
+            command.addAll(List.of("-XX:+UseParallelGC", "-XX:NewRatio=" + (isStore ? 2 : 1)));
+            // After one large collection, adaptive sizing leaves two thirds of the young generation to survivors.
+            if (reservesHeap) command.add("-XX:-UseAdaptiveSizePolicy");
+            if (reservesHeap && isStore) command.add("-XX:SurvivorRatio=30");
             // Collections are seconds apart, so an object that survives two is long-lived and is promoted.
             command.addAll(List.of("-XX:InitialTenuringThreshold=1", "-XX:MaxTenuringThreshold=1"));
             command.add("-XX:ParallelGCThreads=" + Math.min(MAX_COLLECTOR_THREADS, Math.max(2, coreCount / 3)));
         }
-        boolean reservesHeap = 2 * coreCount >= 3 * nodeCount;
         if (reservesHeap) command.add("-XX:+AlwaysPreTouch");
         if (reservesHeap && System.getProperty("os.name").equals("Linux")) command.add("-XX:+UseTransparentHugePages");
         if (userOptions.stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {

@@ -23,7 +23,7 @@ final class ProposalBatcher<R> {
     static final byte COMMANDS_ENTRY = 1;
     static final byte CHECKSUM_ENTRY = 2;
 
-    private static final int MAX_ENTRIES_IN_FLIGHT = 3;
+    private static final int MAX_ENTRIES_IN_FLIGHT = 6;
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 

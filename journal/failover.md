@@ -25,10 +25,10 @@ Most changes could not be timed alone on the idle VM. The last column has what w
 | Clients never returned to a restarted broker. Three restarts in turn leave 3,750, 2,250 and 0 of 6,000 workers. | A client tries its first address every 5 to 10 s. | Not measured alone. Each fault in the benchmark now meets a third of the workers. |
 | A client sent nothing between `go_away` and the next broker's first frame, and 40 clients moved at a time. | It keeps using the stopping broker until then, and clients move one by one. | Not measured alone. |
 | The producers of a paused broker noticed after 1.25 to 1.5 s, and connected behind the workers. | The timeout is 1 to 1.25 s. gRPC no longer searches the class path for each connection. | The search was 115 ms of CPU per 2,000 connections, under one lock. |
-| After a cut, the broker still had the streams of workers that had left, and pulled tasks for them until TCP retransmitted. | A broker that reaches neither the store nor any of at least two other owners sends `go_away`. | In a scenario test, 13 of 20 tasks lost attempts before, and none after. |
+| After a cut, the broker still had the streams of workers that had left, and pulled tasks for them until TCP retransmitted. | A broker that reaches neither the store nor any of at least two other owners sends `go_away`. | Busy, at 3,000 tasks/s: 3 of 7 cuts had a second stall of 2 to 3 s before, and 0 of 7 after. In a scenario test, 13 of 20 tasks lost attempts before, and none after. |
 
-The last cause is inferred: the idle run below had a narrow band of waits, from the return of the network to TCP's next retransmission.
-Two runs at low rates on the busy machine did not show it, because an older rule catches the case when the links recover in another order.
+The last cause is a race. An older rule sends the streams away if the links to the store and to the other brokers recover more than 100 ms
+apart, and the first six cuts on the busy machine did not show the stall. After a cut of 4.0 to 4.1 s, both reconnect at about the same time.
 
 ## Result
 
@@ -61,3 +61,5 @@ Exactly 2,000 workers reconnected after the pause, so the shorter timeout caused
 - A joining broker's first takeovers take up to 100 ms, and about 170 of its methods are compiled again in its first seconds. The warm-up's
   store is in memory, so the store client is cold.
 - After a kill, the gateways and the generator need 290 ms for 2,000 connections.
+- In 2 of the 7 cuts after the change, and in 1 of 11 before it, the shards moved three or four times instead of twice. The likely cause is the
+  returning broker's outdated report of unreachable peers. Those cuts had no longer waits than the others.

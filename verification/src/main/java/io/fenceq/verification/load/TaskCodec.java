@@ -36,6 +36,7 @@ final class TaskCodec {
     private final String keyPrefix = Long.toString(runId >>> 16, Character.MAX_RADIX) + "-";
     private final Workload workload;
     private final String queuePrefix;
+    private final String groupPrefix;
     private final String[] queueNames;
 
     TaskCodec(Workload workload, int generatorIndex) {
@@ -48,7 +49,11 @@ final class TaskCodec {
                 queues.leaseMillis(),
                 workload.hasOperator(),
                 workload.workers().poolCount());
-        queuePrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".g" + generatorIndex + ".";
+        String workloadPrefix = workload.name() + "-" + Integer.toHexString(settingsHash) + ".";
+        queuePrefix = workloadPrefix + "g" + generatorIndex + ".";
+        // Generators can share a group, because each has its own ordering keys.
+        boolean isGroupShared = queues.countPerGroup() > 1 && queues.countPerGroup() == queues.count();
+        groupPrefix = isGroupShared ? workloadPrefix : queuePrefix;
         queueNames = new String[queues.count()];
         Arrays.setAll(queueNames, index -> {
             String name = getPoolPrefix(index % workload.workers().poolCount()) + index;
@@ -61,7 +66,7 @@ final class TaskCodec {
     }
 
     String getGroupName(int queueIndex) {
-        return queuePrefix + "group." + queueIndex / workload.queues().countPerGroup();
+        return groupPrefix + "group." + queueIndex / workload.queues().countPerGroup();
     }
 
     /** Returns a name that no worker subscribes to, and that is no prefix of another. */

@@ -98,3 +98,27 @@ With all three changes, and the tests that were added meanwhile, the build took 
 another. **The goal of 15 minutes is missed.** Those runs also exposed two start-up races that 20 cores had hidden: `cluster up` failed on a
 broker's error status without a body, and a test read the shard count of a broker that had no shard yet. Both are fixed; only the second fix was
 rerun on 2 cores, and the first has no test.
+
+## Release 0.3.0
+
+**Model-checked:** a third language model, which had written none of the code, made these checks. Its record of the promises is in [promises.md](promises.md#release-030).
+
+| Check | Method | Result |
+|---|---|---|
+| Unreviewed code | Read the non-test changes from 0.1.0 to 0.2.0 in the core, broker, Java SDK, transport, stores and CLI | No wrong answer or reply before its commit. One buffer had no limit, the link between a broker's own gateway and owner; it now has one. |
+| Duplication | A similarity search over all functions gave 236 pairs, of which its lists showed 221; those were read | Merged: the copy methods of `StoreNodeOptions`, a wait in `RecoveryTest`, two calls in `BlockingWriter`, and the options of `bench task-keys`. Kept: released SQL migrations, which must not change, import lists, option declarations and interface stubs. |
+| Dead code | A scan for identifiers without a use | One test hook, removed |
+| RocksDB | Upstream's source of 11.14, for atomic flushes, the flush before a checkpoint, resumption after an error, the iterator's skip limit, open files, and the stepwise deletion of files that a checkpoint also links | As assumed |
+| SQS | The service model in botocore 1.43 | Every input field and attribute is handled. `ListQueues` can return a `NextToken` without `MaxResults`; kept. |
+| gRPC | The channel defaults of grpc-java and grpc-js | One mismatch; see below |
+| Input files | 98 variants of the two config files and a workload | None was misread, and each refusal names its cause |
+| Docs | In a fresh clone, on 2 cores with an empty Maven repository: `bin/fenceq demo` (82 s), and the shell examples of the API page, the runbook, and the pages on failing tasks, backups and security. Every link and option name was resolved by a script. | One outdated sentence |
+| Grafana | Neither Debian nor the available conda-forge mirror has it | **The dashboard has still never been rendered** |
+
+| Finding | Outcome |
+|---|---|
+| grpc-java sends connections through `https.proxyHost` if the application has set it, and with them payloads and tokens of a cluster without TLS | The Java SDK connects directly |
+| A store's data directory took its mode from the umask, so other local users could read payloads | Created with mode 700 |
+| The expiry sweeper slept while its thread was free, and fell behind under load | Fixed; see [row-storage.md](row-storage.md) |
+| A PostgreSQL server with an asynchronous standby causes only a warning | Kept: a standby that only serves reads is harmless, and fenceq cannot see whether it will be promoted |
+| An ordering group that is deleted and created again can repeat fencing tokens | Kept as a documented limit: it takes an operator's deletion of every queue in the group |

@@ -61,5 +61,5 @@ Exactly 2,000 workers reconnected after the pause, so the shorter timeout caused
 - A joining broker's first takeovers take up to 100 ms, and about 170 of its methods are compiled again in its first seconds. The warm-up's
   store is in memory, so the store client is cold.
 - After a kill, the gateways and the generator need 290 ms for 2,000 connections.
-- In 2 of the 7 cuts after the change, and in 1 of 11 before it, the shards moved three or four times instead of twice. The likely cause is the
+- In 2 of 11 cuts after the change, and in 1 of the 4 that were counted before it, the shards moved three or four times instead of twice. The likely cause is the
   returning broker's outdated report of unreachable peers. Those cuts had no longer waits than the others.

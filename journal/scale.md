@@ -151,3 +151,61 @@ With the [warm-up](warm-up.md), the plain restart of 400 had a p99 of 139 ms and
 table, and 75 and 112 ms without restarts. With 40 pauses it had 157 and 788 ms, which is no better than before. A broker's warm-up takes
 cores from the four others on its machine. In both runs, one generator had tasks that waited 5 to 8 s during the first 50 s of its load, while
 its enqueues were fast. The guess is a pool whose 100 slots barely exceed the needs of its hottest queue.
+
+## Preferring a replica set
+
+With hashed placement, each of 24 brokers wrote to and read from all 8 sets in every iteration, and each leader answered 24 brokers.
+
+| Option | Why, or why not |
+|---|---|
+| Brokers and store nodes on separate machines | Halves the links between brokers, but 3 brokers reached only 60,500 of 75,000 tasks/s, where 6 machines with both roles kept up. The owner thread took 37 µs per task on these machines. |
+| 3 groups per set | On 6 machines, p50 rose from 34 to 41 ms: three times the store requests. It spreads a leader's bytes, which were not the limit at that rate. |
+| A hash of the broker's name selects its set | The sets get unequal numbers of brokers. Not built. |
+| A broker finds the set on its own host | Placement would change by itself when a replica moves, and brokers of 0.2.0 would disagree with it. Not built. |
+| **`--preferred-replica-set`** | Chosen. Such a broker outranks the others in the hash, under the same limit on its shards. |
+
+| 24 machines, 300,000 tasks/s offered | Completed | p50, p99 in ms | Store requests/s per broker | Mean write |
+|---|---|---|---|---|
+| Without | 291,400 | 89, 3,207 | 2,370 | 32 ms |
+| With | 300,100 | 47, 303 | 490 | 16 ms |
+
+Both ran on the same machines, three minutes apart.
+
+## What sets the tail on 24 machines
+
+Each machine was sampled for CPU by thread, steal time, packets, retransmissions and the round trip of pings during the load.
+
+- **Not the generators.** Their send lag had a p99 of 1 to 2 ms with a heap of 3 GiB in huge pages. With 2 GiB in small pages it was 74 ms.
+- **Not the store timeouts or the collector.** Six machines had a p99 of 185 ms without timeouts and 179 ms with them, in runs that the next
+  item disturbed. Collections took 1 to 26 ms, every 3 to 8 s.
+- **A process that exits.** For many seconds after a JVM had freed its heap, pings from that machine had a p99 of 44 to 145 ms instead of
+  12, and its tasks waited 200 ms in every other second. The guess is that the virtual machine returns free pages to its host. It
+  ended when the heaps came from a reserved pool of huge pages, which also cut a generator's start by about 15 s.
+- **The slowest machine.** In every run, two to six of the 24 lost 0.6 to 3.4 cores to other tenants. Their round trip was 5 to 19 ms
+  instead of 3, and their writes took two to eight times as long. One machine in 24 is the owner or a gateway of an eighth of the tasks, so it
+  sets the p99. Leaving out the worst machines did not help, because others took their turn within minutes. Polling instead of halting
+  an idle CPU (`guest_halt_poll_ns`) did not help either.
+- **One slow leader.** At 384,000 tasks/s, one set's writes took 880 ms. Its leader's machine could send only 37 to 48 MB/s, also for a
+  plain TCP stream after the run, and needed 100. The other sets kept their rate. Moving leadership away from such a machine was not built.
+  The load balancer counts refused enqueues as load, so it spread that set's shards over the other brokers, without effect.
+
+## The run that erased its own store
+
+The script error of the earlier series happened again, and this time the generators wrote their reports: only `UNEXPECTED_ERROR`, such as
+"receipt was not issued by this cluster", and none before the second in which the servers' script went on to its next experiment. Now
+`fleet erase` waits until its nodes have no client, a generator prints each violation as it occurs, and one that misses `--start-at`
+fails instead of measuring another interval.
+
+## Why 400 brokers need 70 ms without restarts
+
+A fifth of the cluster (80 brokers, 6,000 tasks/s, 208 shards) had a p50 of 32 ms and a p99 of 70 ms, so the number of brokers is not the cause.
+Pings took 2.3 ms, with a p99 of 9.5 ms, and a task makes six round trips in series: client and gateway, gateway and owner, the read, the
+announcement and pull, and two for the commit. Reads took 4.9 ms and writes 13 ms, because the leaders' machines each handled 11,000 packets/s.
+Three groups per set brought writes to 8.4 ms and the p50 to 28 ms, and left the p99 at 70 ms. No machine was above three quarters of its CPU.
+Restarts at the same rate per machine raised the p99 only to 74 ms.
+
+The 5 to 8 s waits of the earlier runs fit their generators, each of which had all 20 pools with a twelfth of the workers: the busiest pool used about
+80 of its 100 slots. Generators now divide the pools among them, so a pool has its 300 workers. That also makes the pools' loads more equal than with one generator.
+
+A change of the view costs each of 400 brokers about 3.6 ms with the C1 compiler alone, of which 2.2 ms is placement (microbenchmark). An
+incremental placement was not built.

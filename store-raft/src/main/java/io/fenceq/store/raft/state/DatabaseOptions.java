@@ -23,7 +23,7 @@ final class DatabaseOptions implements AutoCloseable {
     private static final int WRITE_CHUNK_BYTES = 256 << 10;
     private static final long RATE_REFILL_PERIOD_MICROS = 5_000;
     private static final long DELETE_CHUNK_BYTES = 2 << 20;
-    private static final long DELETE_BYTES_PER_SECOND = 200 << 20;
+    private static final int DELETE_RATE_FACTOR = 4;
 
     /** While the files that await deletion exceed this share of all table files, further ones are deleted at once. */
     private static final double MAX_TRASH_RATIO = 0.5;
@@ -31,19 +31,26 @@ final class DatabaseOptions implements AutoCloseable {
     private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
     private final StorageResources resources;
     private final RateLimiter rateLimiter;
+    private final SstFileManager fileManager;
 
-    DatabaseOptions(StorageResources resources) {
+    DatabaseOptions(StorageResources resources) throws RocksDBException {
         this.resources = resources;
         rateLimiter = register(new RateLimiter(WriteRateController.MIN_BYTES_PER_SECOND, RATE_REFILL_PERIOD_MICROS));
+        fileManager = register(new SstFileManager(
+                Env.getDefault(),
+                /* logger= */ null,
+                DELETE_RATE_FACTOR * WriteRateController.MIN_BYTES_PER_SECOND,
+                MAX_TRASH_RATIO,
+                DELETE_CHUNK_BYTES));
     }
 
-    RateLimiter getRateLimiter() {
-        return rateLimiter;
+    /** Limits the writing of table files, and in proportion their deletion. */
+    void setWriteRate(long bytesPerSecond) {
+        rateLimiter.setBytesPerSecond(bytesPerSecond);
+        fileManager.setDeleteRateBytesPerSecond(DELETE_RATE_FACTOR * bytesPerSecond);
     }
 
-    DBOptions createDatabaseOptions(boolean isNew) throws RocksDBException {
-        var fileManager = new SstFileManager(
-                Env.getDefault(), /* logger= */ null, DELETE_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
+    DBOptions createDatabaseOptions(boolean isNew) {
         return register(new DBOptions())
                 .setCreateIfMissing(isNew)
                 .setCreateMissingColumnFamilies(isNew)
@@ -65,7 +72,7 @@ final class DatabaseOptions implements AutoCloseable {
                 // Each chunk waits for the write-back of the previous one.
                 .setStrictBytesPerSync(true)
                 .setRateLimiter(rateLimiter)
-                .setSstFileManager(register(fileManager))
+                .setSstFileManager(fileManager)
                 // Readers run on event loops, which must not delete files.
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setMaxLogFileSize(4 << 20)

@@ -18,7 +18,6 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -76,8 +75,8 @@ final class RowDatabase implements AutoCloseable {
         return rocksDb;
     }
 
-    RateLimiter getRateLimiter() {
-        return options.getRateLimiter();
+    void setWriteRate(long bytesPerSecond) {
+        options.setWriteRate(bytesPerSecond);
     }
 
     ColumnFamilyHandle getHandle(RowFamily family) {

@@ -49,9 +49,8 @@ final class WriteRateController {
         long unflushedBytes = rocksDb.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables")
                 - rocksDb.getAggregatedLongProperty("rocksdb.cur-size-active-mem-table");
         long pendingBytes = rocksDb.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes");
-        database.getRateLimiter()
-                .setBytesPerSecond(computeBytesPerSecond(
-                        Math.max(0, unflushedBytes), memtableCount, pendingBytes, level0FileCount));
+        database.setWriteRate(
+                computeBytesPerSecond(Math.max(0, unflushedBytes), memtableCount, pendingBytes, level0FileCount));
         return CHECK_INTERVAL;
     }
 }

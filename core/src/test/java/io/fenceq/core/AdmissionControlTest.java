@@ -72,6 +72,19 @@ class AdmissionControlTest {
         assertAtLeast(0.1 * 5 * CAPACITY, flood.handOutCount);
     }
 
+    @Test
+    void refusesOnlyTheFloodedQueueAfterAPause() {
+        Load other = model.addLoad("other", 1).startWorker();
+        Load flood = model.addLoad("flood", 1).startWorker();
+        other.tasksPerSecond = CAPACITY / 2;
+        flood.tasksPerSecond = 3 * CAPACITY;
+        model.runSeconds(6);
+
+        model.pauseStorePeriodically(300, 2_000);
+        model.runSeconds(6);
+        assertEquals(0, other.refusedCount);
+    }
+
     @ParameterizedTest
     @CsvSource({"3, 25", "40, 40", "30, 90"})
     void refusesNothingBelowCapacityWhenTheStoreBecomesSlow(int minMillis, int maxMillis) {

@@ -24,6 +24,7 @@ final class ConcurrencyLimit {
     private static final Target NORMAL = new Target(2.5, 20 * MILLISECOND);
     private static final Target OVERLOADED = new Target(2, 10 * MILLISECOND);
     private static final Target TIGHT = new Target(1.2, 1 * MILLISECOND);
+    private static final Target ISOLATED = new Target(1.2, MILLISECOND / 4);
 
     // Completions per enqueued task under overload.
     private static final double MIN_RATIO_WITH_WORKERS = 0.1;
@@ -253,7 +254,7 @@ final class ConcurrencyLimit {
      * keeps saturated needs long. So the limit rises slowly, and follows every slow sample.
      */
     private double computeIsolatingAdjustment(double sampleNanos) {
-        double adjustment = Math.sqrt(TIGHT.computeNanos(baseNanos) / sampleNanos);
+        double adjustment = Math.sqrt(ISOLATED.computeNanos(baseNanos) / sampleNanos);
         return Math.max(MIN_ADJUSTMENT, Math.min(adjustment, MAX_ISOLATING_ADJUSTMENT));
     }
 

@@ -201,8 +201,10 @@ final class EnqueueScheduler {
     private boolean isFull(long queueId, long queueWeight) {
         int maxWeight = context.options.maxPendingEnqueues();
         long capacity = Math.max(1, maxWeight / 2);
-        long waitNanos = isIsolated(queueId) ? ISOLATED_WAIT : OVERLOADED_WAIT;
-        if (limit.isOverloaded()) capacity = Math.min(capacity, limit.estimateThroughput(waitNanos));
+        // The throughput is that of the isolated queue, and says nothing about the others.
+        if (isIsolated(queueId)) capacity = Math.min(capacity, limit.estimateThroughput(ISOLATED_WAIT));
+        else if (limit.isOverloaded() && !limit.isIsolating())
+            capacity = Math.min(capacity, limit.estimateThroughput(OVERLOADED_WAIT));
         if (ownerWaitingWeight.getAsInt() >= maxWeight) return true;
         if (waitingWeight < capacity) return false;
         return rotation.size() >= capacity || queueWeight * rotation.size() >= waitingWeight - waitingWeight / 4;
@@ -219,7 +221,12 @@ final class EnqueueScheduler {
         }
     }
 
+    /** After a pause, another queue has more waiting than the isolated one. It replaces that one only with very many. */
     private void isolateDominantQueue() {
+        if (limit.isIsolating() && waitingWeight < context.options.maxPendingEnqueues() / 4) {
+            if (queuesById.containsKey(floodedQueueId)) isolationEndNanos = context.getNanos() + MIN_ISOLATION;
+            return;
+        }
         for (WaitingQueue queue : rotation) {
             if (queue.queueId == SHARED_QUEUE_ID || queue.weight <= 0.9 * waitingWeight) continue;
             floodedQueueId = queue.queueId;

@@ -41,7 +41,7 @@ interface Stream {
 
 /** Silence is counted in ticks, not in time, so a pause of this process counts as one tick. */
 const TICK_MILLIS = 250;
-const MAX_SILENT_TICKS = 5;
+const MAX_SILENT_TICKS = 4;
 const MAX_CONNECTING_TICKS = 12;
 /** A broker that has answered only with retryable problems for this long may be cut off from the store. */
 const MAX_FAILING_TICKS = 20;

@@ -121,9 +121,8 @@ public final class LoadRun implements AutoCloseable {
 
     /** Keeps each event loop mostly idle, because time spent in its queue counts as dispatch latency. */
     private static int computeEventLoopDemand(Workload workload) {
-        return 1
-                + (int) (workload.ratePerSecond() / 15_000)
-                + workload.workers().count() / 1000;
+        int rate = (int) workload.ratePerSecond();
+        return 1 + Math.max(rate / 6_000, rate / 15_000 + workload.workers().count() / 1000);
     }
 
     private List<FenceqClient> connectClients(List<String> addresses) {

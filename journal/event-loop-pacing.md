@@ -75,6 +75,7 @@ One run of `peer` at 30,000 tasks/s, in which the settings changed every 5 s. Th
 ## Choice
 
 Only the core's loop is paced, at 200 µs with a burst of 16 iterations, so that a lightly loaded broker adds no delay.
+The interval later became 100 µs; see [commit-path.md](commit-path.md#smaller-changes).
 
 ## Not tried
 

@@ -41,3 +41,7 @@ pauses reached 60-110 ms. The heap is pre-touched, on huge pages, when there are
 
 With the larger young generation, start-up objects were copied again in every collection for the first minute, and a broker paused
 for 17-25 ms. A tenuring threshold of 1 brought the pauses on `reference` back to 8-11 ms. Its effect on p99 was not isolated.
+
+A store's survivor spaces grew to 198 MiB each once a collection had copied a new mutation buffer, which left 200 MiB of the young generation's 597
+for eden. A reserved heap therefore has no adaptive sizing, and a store's eden is 560 MiB. Collections per store and minute fell from 21 to 9-13 on
+`reference`, and from 10-18 to 8-13 on `peer`, with pauses of 2-4 ms as before. These are separate runs; the effect on p99 is below their variation.

@@ -122,7 +122,7 @@ and the wait for the previous one. A task without a standing pull would need a s
 ## Smaller changes
 
 Each row compares slices of one run with its variant switched on and off. The medians repeat within about 0.1 ms. The p99 of a slice does not: in one
-run it ranged from 4.3 to 16.6 ms for one variant, so only the table above supports a gain at p99.
+run it ranged from 4.3 to 16.6 ms for one variant, so no single row has a proven gain at p99.
 
 | Change | `peer` p50 (ms) | `reference` p50 (ms) | Other effects |
 |---|---|---|---|
@@ -138,6 +138,29 @@ because the next answer reveals the loss.
 
 The three kept rows for latency cost 0.9 cores together, or 30 µs per task at 30,000 tasks/s. They were kept because latency ranks above CPU, and because
 none of them acts near capacity, where iterations and commits take longer anyway.
+
+## Result, and the generator's share
+
+In one run, the two stages that include the generator's event loops were the slowest of 35 to 98% of the slowest tasks in four of five variants, while the
+gateways received the owners' frames on time. The generator had 3 loops for 12 clients, each 65% busy. It now has 6 at that rate. That removes a delay of the
+measurement and makes no server faster. `reference` has 9 loops, as before.
+
+The last three runs shared one VM, whose host was contended for a part of each. So the tasks are grouped by the steal time around them.
+
+| Dispatch p99 (ms), and the share of tasks | Under 0.1 cores of steal | Over 3 cores | Whole run |
+|---|---|---|---|
+| `peer`, 6 loops (three variants of the interval and pacing) | 3.9 (39%) | 59.6 (57%) | 53.1 |
+| `peer`, 3 loops | 5.1 (54%) | 36.4 (21%) | 29.4 |
+| `reference` (the three variants below) | 8.6 (38%) | 830 (36%) | 1,009 |
+
+| `reference`, tasks with under 0.3 cores of steal | p50 / p99 (ms) | p99 of the first five slices | Of the three contended slices |
+|---|---|---|---|
+| The settings of 0.2.0 | 3.49 / 8.87 | 9.6, 8.2, 8.9, 8.6, 9.8 | 931, 528, 1,195 |
+| **All changes** | **2.31 / 6.77** | 9.0, 7.5, 4.8, 6.3, 6.3 | 75, 531, 412 |
+| The same with an entry every 100 µs (not kept) | 2.34 / 9.95 | 6.4, 7.8, 7.3, 17.0, 7.4 | 190, 378, 738 |
+
+Steal is not the only cause of a long tail. In the run before, on a slower host without it, one owner thread was saturated for about a second, and the
+variants' median slices had a p99 of 9.8 to 15.2 ms. That run lacked the settings of 0.2.0. Tracing adds work to that thread in all of these runs.
 
 ## CPU at a high rate
 

@@ -61,7 +61,7 @@ That turned out to be wrong; see [owner-cost.md](owner-cost.md).
 
 ## Other runs with gateway threads
 
-These precede the admission control at the owner and the withdrawn [commit path](commit-path.md). One run each, on the idle VM.
+These precede the admission control at the owner and the faster [commit path](commit-path.md). One run each, on the idle VM.
 
 | Load | Result |
 |---|---|

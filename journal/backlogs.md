@@ -143,3 +143,10 @@ thing to try.
 | 1 million blocked keys, each with a successor | 18 ms against 58. Takeover 0.56 s. A retry by filter repaired 12,000 tasks/s, and the drain ran at 20,000/s. |
 
 The effect on `peer` above its capacity was not measured. Its few keys stay cached, so it gains only the task rows' reads.
+
+## After pacing the background writes
+
+[Background I/O](background-io.md) has that change. In a drain of 5 million tasks of 256 B on a busy machine, at 72,000 tasks/s, each replica's
+writer thread was 84% busy and the owners' threads about 72%. Memtable inserts took half of the writer's time, and `MemTable::Add` itself,
+which updates the memtable's filter, 18%. Scanned rows no longer have that filter; its gain was not measured alone. On an idle VM, three
+replicas then drained 10 million tasks of 16 B at 96,900 tasks/s. The runs with 100 million tasks and with 20 million of 256 B were not repeated.

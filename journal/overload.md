@@ -111,7 +111,7 @@ target was looser, and more was accepted than the workers could take.
 260,000 offered, on a contended host and with JVMs that were hardly warm. With 10 ms added to every store call, the second version
 refused nothing at half load.
 
-### Not solved
+### Not solved in 0.2.0
 
 - Neither 80% of capacity nor a doubled p99 has been shown on a real cluster. The model reaches 96 to 99% with enough slots, and 1.6 times the p99.
 - Young collections of 10 to 60 ms came about once a second during a flood on 6 cores. Waiting requests survive them. They alone exceed twice an idle p99.
@@ -124,3 +124,50 @@ refused nothing at half load.
 
 One run each on an idle VM. With the servers on 12 cores, the capacity was 158,000 tasks/s; of 437,000 offered, 167,000 were accepted and 55% of
 the capacity was delivered. On 6 cores these were 100,000, 230,000, 75,000 and 56%. With the rule, one run on 12 cores delivered 71%.
+
+## Isolation, stage by stage
+
+Each measuring task got a timestamp at the generator, the gateway, the owner's admission, the read, the commit and the worker, next to the
+servers' collections and the limit's state. Figures from a VM are of one run each. The model was run with 8 to 16 seeds.
+
+| Cause | Evidence | Change | Its own gain |
+|---|---|---|---|
+| Commits stalled in every period, with or without stalled workers | 28 to 42 ms of the slowest tasks | [Background I/O](background-io.md) | p99 at half of capacity from 97 to 17-32 ms |
+| Periods of 5 s had 2,500 samples, so one stall decided a p99 | Half of capacity alone had a higher p99 than beside stalled workers | Periods of 20 s | |
+| The generator's heap grew, which stalled the measuring clients too | On a shared machine, 400 ms in the generator's stages and 4 ms in the servers' | A larger, pre-touched heap | There, 73% of capacity instead of 48% |
+| The base included the flood's own queueing | 8.4 ms, against a dispatch p50 of 3.4 ms without the flood | The probe withholds the whole flood, every second, and the onset's sample does not count | Base 2.4 ms; with the next three, p50 beside the flood from 12.5 to 4.5 ms |
+| The limit swung between 130 and 630 | It rose by a quarter every 25 ms, and ignored single slow samples | It rises by 2%, and follows every sample | Not measured alone |
+| The flood's low limit held back other queues' hand-outs | In the model, their backlog of 1,100 tasks lasted 2.5 s | They have the normal limit | Not measured alone |
+| The flood counted as load, so shards moved 3 s after its onset | One move gave 90 ms, against about 35 | An isolated queue's shard is not counted | No move in the last traced run |
+| A backlog's hand-outs were limited by count, not by size | With tasks of 256 KiB, an owner's and a client thread stalled for 40 ms | Each 2 KiB counts as a task | Not measured alone |
+| After a pause, other queues got the flood's short wait, or were taken for the flood | 0.4 and 0.8% of their enqueues were refused on a VM; 502 in the model | They keep the normal wait, and the isolated queue stays the same | 0 in the model; not measured on a VM |
+
+Beside the flood, the p99 was then 1.8 and 3.5 times that without it, and the flooded owner's thread was 93% busy. Its target was lowered from
+1.2 × base + 1 ms to 1.2 × base + 0.25 ms afterwards, without a measurement. Beside stalled workers, the p99 was 0.8 and 1.4 times.
+
+| Failed | Result |
+|---|---|
+| ZGC for the nodes; a young generation of fixed size | 82% and 85% of capacity against 75%, within the spread of single runs. Collections touched only 3 to 10% of the tasks at half of capacity. |
+| A wait of 50 ms for every overloaded queue | Young collections fell from about 22 to 14 ms, but the model refused light queues. Only an isolated queue has it. |
+| Taking the lowest of the probes as the base | With a round trip of 3 to 25 ms, the target became unreachable, and a load of 70% of capacity stayed isolated for 14 s. |
+| A probe that leaves 16 enqueues running | The model's p99 beside a flood was 2.2 to 2.9 times on all ten seeds; with one, at most twice on all sixteen. |
+| Half of the maximum limit after the base has risen | It overloaded a store with little capacity, on half of the seeds. |
+| Counting a backlog until it is gone | No gain with few slots. |
+
+## Reaching 80%
+
+The owners' threads were 93% busy and completed about 93% of capacity, so most of the loss was in the first 2 s. The normal target fell from
+2.5 × base + 40 ms to + 20 ms. In the only comparison, which also changed the overloaded target and the store's options, the onset's p50 was
+40 ms instead of 76 and 92, and 87% was delivered instead of 78 and 73%. The final settings delivered 88 and 81%.
+
+The model's tests had passed by their seed: a load of 70% of capacity was still refused 20 s after a cold start on 7 of 10 seeds. Waiting
+enqueues started together and ended together, so the store idled during their round trips. Pacing their starts alone brought that to 0
+of 10. With all changes, three of the model's 16 checked cases still fail on about one seed in ten, so its load now has random numbers
+of its own. One case measured 3 s of a cycle of 1.1 s, and now measures 6 s against the same rate.
+
+## Unary calls above capacity
+
+Offered 40,000 tasks/s, HTTP completed 16,000, against 23,900 of 25,000. An iteration of a client thread serves every connection with input, and
+producers had 1,536. Completions then took 53 ms, and nine workers that lease 100 tasks per call of that length complete 17,000 tasks/s.
+A thread now starts 16 unary enqueues per iteration. On an idle VM with JVMs that were still warming up, completions took 13 ms and 21,700
+tasks/s were completed. A refusal still passes through the HTTP server, so producers with thousands of connections each were not tried.

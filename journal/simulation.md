@@ -103,3 +103,9 @@ same product code.
 When the operator began to cancel leased tasks, `HandlerMonitor` was changed to skip every overlap that involved a cancelled task. It now skips only
 an overlap between the attempt that a cancellation with `allowLeased` ended and a later task. To compare the two, the broker was made to ignore
 `allowLeased`, and the rule of `FencedAttempts` that reports this first was disabled. Of 2,000 seeds, the weak monitor failed none and the strict one 14.
+
+## 100,000 seeds on 975690a
+
+One failed: seed 53344, in which an owner committed a lease and lost its shard before the hand-out. The worker stopped gracefully 10 ms later, 9 ms before
+the new owner's notice, so the task waited for its whole lease. No guarantee was broken. The gateway now withholds `unsubscribed` for 1 s after a credit
+in doubt, as the SDK already waited after a lost stream.

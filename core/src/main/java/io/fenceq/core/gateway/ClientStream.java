@@ -104,6 +104,7 @@ final class ClientStream implements LinkListener<ClientFrame> {
         if (gateway.pools.context.getNanos() > heartbeatNanos) append(0);
         if (session == null) return;
         session.offerCredits();
+        session.acknowledgeStopIfDue();
         if (++silentCheckCount >= SILENT_CHECKS_BEFORE_CLOSE) close();
     }
 

@@ -19,6 +19,8 @@ final class StreamSession extends Session {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int INITIAL_TASK_BYTES = 16 << 10;
     private static final int TASKS_PER_AVERAGE = 32;
+    /** A stopping worker waits this long after a credit in doubt, so that it can release a lease of which a new owner tells it. */
+    private static final long NOTICE_TIMEOUT = 1_000 * MILLISECOND;
 
     final ClientStream stream;
 
@@ -30,6 +32,7 @@ final class StreamSession extends Session {
     private int withheldCredits;
     private int pulledCredits;
     private int averageTaskBytes = INITIAL_TASK_BYTES;
+    private long noticeDeadlineNanos = Long.MIN_VALUE;
     private boolean isStopped;
     private boolean isStopAcknowledgmentDue;
 
@@ -75,7 +78,7 @@ final class StreamSession extends Session {
     void unsubscribe() {
         stop();
         isStopAcknowledgmentDue = true;
-        onPullEnded();
+        acknowledgeStopIfDue();
     }
 
     /** The stream has ended. The worker may not have received the last hand-outs, and may be connected elsewhere. */
@@ -119,13 +122,18 @@ final class StreamSession extends Session {
 
     @Override
     void onCreditsReturned(int credits, boolean isInDoubt) {
+        if (isInDoubt) noticeDeadlineNanos = pools.context.getNanos() + NOTICE_TIMEOUT;
         pulledCredits -= credits;
         grantCredits(credits);
     }
 
     @Override
     void onPullEnded() {
-        if (!isStopAcknowledgmentDue || !pulls.isEmpty()) return;
+        acknowledgeStopIfDue();
+    }
+
+    void acknowledgeStopIfDue() {
+        if (!isStopAcknowledgmentDue || !pulls.isEmpty() || pools.context.getNanos() < noticeDeadlineNanos) return;
         isStopAcknowledgmentDue = false;
         stream.append(0).setUnsubscribed(true);
     }

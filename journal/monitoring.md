@@ -93,3 +93,6 @@ without workers had taken the whole budget for index entries and never returned 
 on other threads while picocli parses, and Netty no longer probes for Flight Recorder. On the busy machine, the serial collector and excluding picocli's SQL converters gained nothing, and the JDK's TLS
 provider cost 0.17 s more. The kept changes were measured only together;
 `task list` then took 0.92 s on a small cluster on the busy machine (median of 12).
+
+In 0.3.0 the class archive also holds the TLS classes, picocli comes first on the class path, and certificates load without Bouncy Castle. `queue list`
+over TLS went from 0.95 to 0.89 s, and with `--data-dir` from 1.22 to 1.09 s (medians of 9 alternating runs on 4 idle cores of the busy machine).

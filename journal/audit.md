@@ -112,7 +112,7 @@ rerun on 2 cores, and the first has no test.
 | SQS | The service model in botocore 1.43 | Every input field and attribute is handled. `ListQueues` can return a `NextToken` without `MaxResults`; kept. |
 | gRPC | The channel defaults of grpc-java and grpc-js | One mismatch; see below |
 | Input files | 98 variants of the two config files and a workload | None was misread, and each refusal names its cause |
-| Docs | In a fresh clone, on 2 cores with an empty Maven repository: `bin/fenceq demo` (82 s), and the shell examples of the API page, the runbook, and the pages on failing tasks, backups and security. Every link and option name was resolved by a script. | One outdated sentence |
+| Docs | In a fresh clone, on 2 cores with an empty Maven repository: `bin/fenceq demo` (82 s). On the final code: `bin/check-release`, and 47 shell examples of the API page, the runbook, and the pages on failing tasks, backups and security. Every link and option name was resolved by a script. | One outdated sentence |
 | Grafana | Neither Debian nor the available conda-forge mirror has it | **The dashboard has still never been rendered** |
 
 | Finding | Outcome |
@@ -122,3 +122,8 @@ rerun on 2 cores, and the first has no test.
 | The expiry sweeper slept while its thread was free, and fell behind under load | Fixed; see [row-storage.md](row-storage.md) |
 | A PostgreSQL server with an asynchronous standby causes only a warning | Kept: a standby that only serves reads is harmless, and fenceq cannot see whether it will be promoted |
 | An ordering group that is deleted and created again can repeat fencing tokens | Kept as a documented limit: it takes an operator's deletion of every queue in the group |
+
+**`mvn verify` on 2 cores still misses its 15 minutes.** Test JVMs and their nodes now use only the C1 compiler (`.ci/run` keeps C2), the `cli` module runs two
+test classes at a time, and its clusters share one class archive. On 2 cores of the busy machine, the build took 17:12 before, with downloads. It took 16:27 and
+16:07 afterwards, with more tests, and with two soak tests on the other cores. The last run kept both cores 86% busy, so a further gain needs less work, not more parallelism.
+It has not been timed on an idle machine.

@@ -45,7 +45,7 @@ Other promises, and where they are checked:
 | Paths, errors and limits; cancellations, pauses and redrives; backup, restore and `store recover` | [audit.md](audit.md) and the tests; not repeated here |
 | Independence from clocks; retention and deduplication windows; queue deletion | The [simulation](simulation.md) |
 | Power loss; hundreds of brokers | [scale.md](scale.md) |
-| TLS, tokens, the TypeScript SDK, PostgreSQL failover | The tests and `chaos --postgres` |
+| TLS, tokens, PostgreSQL failover | The tests and `chaos --postgres` |
 | Latency, throughput, backlogs, fairness under overload | The benchmarks in the manual |
 
 ## Results
@@ -116,9 +116,53 @@ A gRPC client that cancels a unary call makes Armeria log a warning with a stack
 | `OverloadTest`, `EnqueueThrottleTest` | A flood of 5,000 instead of 1,000; the tests of the removed throttle are gone | Replaced. `AdmissionControlTest` checks pauses, stalls and floods for the new design. |
 | `RecoveryTest` | A lost disk returns by a move instead of a copy, since a copy now needs `store recover` | Narrower. `recoversFromACurrentCopyOfALostDiskWithoutLoss` was added for the copy. |
 
-## The soak's workload
+## The soak's workload in 0.2.0
 
 `reference` was tried first, with 600 workers. Its generator and the fault proxies took almost 5 cores, and other work filled the machine.
 The cluster caught up at only about 40,000 tasks/s, and after two minutes of faults some tasks waited for 75 s. Two starts were ended within
 three minutes for that reason, without a violation. `soak.json` has the same rate on 12 queues, without handler time, so the soak
 does not show what 40,000 queues or 6,000 connections might leak.
+
+## Release 0.3.0
+
+Another language model that wrote none of the product repeated the check. It added a program on the TypeScript SDK, which is judged like the
+Java one, and an operator over HTTP, for these promises:
+
+| Promise | What the record must show |
+|---|---|
+| Pauses | A paused queue or key hands out nothing, and its tasks then arrive in order |
+| Changes apply once | A copy of a change, sent with its `requestId` after the change was undone, changes nothing |
+| `runAt`, deduplication | No task arrives before its time, and a repeat within its window returns the first task |
+| Rolling upgrade | Nodes of 0.2.0 are replaced one at a time, under the SDKs of 0.2.0 and with a fault after each, and all other promises hold |
+
+| Build | Store | Tasks | Refused enqueues | Faults | Violations |
+|---|---|---|---|---|---|
+| 72469b4 | Built-in | 64,887 | 39,012 | 4 | 9; see below |
+| 0.2.0 to 33675c0, rolling | Built-in | 136,833 | 12 | 7 | 0 |
+| b4e72f7 | Built-in | 103,904 | 40,040 | 13 | 248 by the script's fault; see below |
+| b4e72f7 | PostgreSQL | 137,584 | 66,877 | 14 | 0 |
+| 093665a | Built-in | 150,988 | 75,998 | 17 | 0 |
+| 093665a | PostgreSQL | 146,842 | 28,890 | 12 | 0 |
+
+No defect was planted for the new checks.
+
+| Report | Cause | Outcome |
+|---|---|---|
+| 9 enqueues got `UNAVAILABLE` in a rolling restart, on 72469b4 | **A defect.** A starting broker's 5 s hold on calls began before its server was built, which took most of that time on saturated cores. | The hold begins when the port opens. No test reproduces the slow start. |
+| 248 enqueues failed in a rolling restart | The script stopped a second replica 4 s after it had started the first, which needed 9 s | It waits until the replicas agree; the run was repeated |
+
+The product's changes from 0.2.0 to 0.3.0 were read, and no way to lose, duplicate or reorder a task was found.
+
+| Test | Change | As strict as before? |
+|---|---|---|
+| `HandlerMonitor` | Ignores an overlap only after a cancellation with `allowLeased` | As strict as in 0.1.0, which lacked that option |
+| `TruthfulResponses`, `CommittedState` | A call begins with the first copy of its `requestId`; rows for those IDs | Yes |
+| `QueueLabels`, the operator of `chaos` | No allowance for changes that apply late; seven scenarios | Stricter |
+| `AdmissionControlTest` | The load has its own random sequence. One rate is measured over 6 s instead of 3. | The same limits, on other samples. Three of its cases [fail on about one seed in ten](overload.md). |
+| The load generator | Workers beyond the first 300 bypass the fault proxies | Yes: no earlier workload with faults had that many |
+
+### The soak's workload
+
+The `reference` shape was tried again, on 16 cores. In its first minute the cluster completed less than a third of 30,000 tasks/s, and the run was
+ended. The generator with its fault proxies took 6 of the cores, other jobs about 2, and the host withheld 11% of the machine's CPU time. So the
+run does not show what the nodes alone could carry. The soak therefore has two workloads: the rate on 12 queues, and the shape at a tenth of the rate.

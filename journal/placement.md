@@ -52,4 +52,13 @@ Steps did little for a stop under `reference`, so the shards were not its cause.
 reconnected at once, and each owner searched its leases for them every 10 ms. A stopping broker now sends its streams away over up to 5 s.
 That was measured only on separate machines whose network was near its limit, where the slowest task of a stop still took 1.8 s.
 
-The gain of the transfers was not measured by itself. A scenario test shows six hot shards of one broker spreading evenly over three.
+The transfers were measured by themselves with `peer` at 42,000 tasks/s, on four clusters of three separate machines, two of them with a build that never transfers.
+
+| | Tasks/s of the three brokers | Busiest, over the mean | p50, p99 in ms |
+|---|---|---|---|
+| With transfers | 14,700, 13,900, 13,400 | 5% | 17, 71 |
+| | 14,200, 14,000, 13,800 | 1% | 24, 51 |
+| Without | 19,100, 16,000, 6,900 | 36% | 25, 56 |
+| | 16,400, 12,300, 10,400 | 25% | Fell behind, on machines that were slow in other runs too |
+
+So they even out the load, which should raise the highest rate by about a quarter. Below that rate, no gain in latency showed.

@@ -16,6 +16,9 @@ once and then 20 times on one, dropping unsynced writes. The result was no viola
 checksums at the end. A repeat at 7809bd7 and 2,000 tasks/s, with 20 cuts on all machines and 3 on one, gave the same result, and so
 did one at 9029997, after followers had begun to sync on their event loop.
 
+At b4e72f7, 20 cuts on all machines and 11 on one gave no violation and equal checksums. They came every 11 s, and a restart took about 8 s,
+so 180,646 enqueues failed in the SDK.
+
 The same test fails with a build whose log and vote files are not synced. After one cut on all machines, each replica found its files
 suspect and waited for an intact peer, and no task completed again. So it shows that unsynced writes are really dropped. It does not
 exercise the checker's detection of a lost task.
@@ -189,6 +192,10 @@ Each machine was sampled for CPU by thread, steal time, packets, retransmissions
   plain TCP stream after the run, and needed 100. The other sets kept their rate. Moving leadership away from such a machine was not built.
   The load balancer counts refused enqueues as load, so it spread that set's shards over the other brokers, without effect.
 
+Three runs of b4e72f7 at 300,000 tasks/s had a p99 of 2 to 8 s, where four earlier ones had 235 to 317 ms. The guess that BBR caused it was wrong: the
+third used CUBIC and was the worst. Two had the same slow replica set, which also fell behind in a later run on its own, and 364c3c6 had shown the same
+picture once. The two builds did not run on the same machines, so the cause is not isolated.
+
 ## The run that erased its own store
 
 The script error of the earlier series happened again, and this time the generators wrote their reports: only `UNEXPECTED_ERROR`, such as
@@ -206,6 +213,10 @@ Restarts at the same rate per machine raised the p99 only to 74 ms.
 
 The 5 to 8 s waits of the earlier runs fit their generators, each of which had all 20 pools with a twelfth of the workers: the busiest pool used about
 80 of its 100 slots. Generators now divide the pools among them, so a pool has its 300 workers. That also makes the pools' loads more equal than with one generator.
+
+At 400 brokers, the restarts had a p99 of 161 ms, and 130 ms with the pauses, against 139 and 157 ms before. So the three groups per set, the
+class archive, the huge pages and the larger pools together gained nothing at p99; p99.9 fell from 457 and 788 ms to 310 and 355 ms. Without restarts, three
+machines of the 80 with pings of 14 to 18 ms gave a p99 of 165 ms. During restarts, pings had a p99 of 20 ms.
 
 A change of the view costs each of 400 brokers about 3.6 ms with the C1 compiler alone, of which 2.2 ms is placement (microbenchmark). An
 incremental placement was not built.

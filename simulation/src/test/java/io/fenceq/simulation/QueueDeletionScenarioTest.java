@@ -32,7 +32,9 @@ class QueueDeletionScenarioTest {
 
     @Test
     void reportsUnknownOutcomeOfEnqueueWhoseQueueWasDeletedBeforeItsRetry() {
-        assertTrue(scenario.call(gateway, createEnqueue("account", "first")).hasEnqueueTask());
+        // Each call goes to a random gateway of the broker, and all of them need the queue's route before the cut.
+        for (int count = 0; count < 20; count++)
+            assertTrue(scenario.call(gateway, createEnqueue("account", "first")).hasEnqueueTask());
         scenario.cluster
                 .getNetwork()
                 .block(owner.getNode().getName(), gateway.getNode().getName());

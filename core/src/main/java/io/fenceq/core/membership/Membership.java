@@ -29,6 +29,7 @@ public final class Membership {
     private final Context context;
     private final Store store;
     private final Timers.Timer heartbeatTimer;
+    private final Timers.Timer viewTimer;
     private final List<Consumer<MembershipView>> listeners = new ArrayList<>();
     private final List<Consumer<ClusterSnapshot>> snapshotListeners = new ArrayList<>();
     private final Participation participation;
@@ -36,6 +37,7 @@ public final class Membership {
     private Member self;
     private PlacementState state;
     private MembershipView view = new MembershipView(0, List.of());
+    private MembershipView latestView = view;
     private Map<Long, Member> membersByIncarnation = Map.of();
     private Placement placement = Placement.EMPTY;
     private Set<Member> linkTargets = Set.of();
@@ -51,7 +53,8 @@ public final class Membership {
         loadBalancer = new LoadBalancer(context, this);
         heartbeatTimer = context.timers.create(this::sendHeartbeat);
         heartbeatTimer.scheduleWithin(0);
-        store.setViewListener(this::adoptView);
+        viewTimer = context.timers.create(() -> adoptView(latestView));
+        store.setViewListener(this::receiveView);
     }
 
     /** Returns {@code member} with a preference for some shards, for use as {@code self}. */
@@ -193,6 +196,15 @@ public final class Membership {
         publishSnapshot();
         heartbeatTimer.scheduleWithin(HEARTBEAT_INTERVAL
                 * MembershipView.getHeartbeatFactor(view.members().size()));
+    }
+
+    /**
+     * Of the views that arrive before one flush, only the last is adopted. A broker that worked through each would fall
+     * behind with its heartbeats, and its expiry would cause further views. See journal/scale.md.
+     */
+    private void receiveView(MembershipView newView) {
+        if (newView.version() > latestView.version()) latestView = newView;
+        viewTimer.scheduleWithin(0);
     }
 
     private void adoptView(MembershipView newView) {

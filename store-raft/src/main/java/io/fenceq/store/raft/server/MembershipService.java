@@ -34,7 +34,7 @@ final class MembershipService {
     static final int MAX_MEMBERS = 10_000;
 
     /** Changes wait for the next delta so that deltas stay below this rate. Otherwise n joins cost n^2 / 2 messages. */
-    private static final int MAX_DELTAS_PER_MILLI = 5;
+    private static final int MAX_DELTAS_PER_MILLI = 2;
 
     /** A version is {@code term << VERSION_COUNTER_BITS} plus a counter, so it increases across leaders. */
     private static final int VERSION_COUNTER_BITS = 32;

@@ -157,7 +157,7 @@ class MembershipServiceTest {
             service.publishChanges(nowMillis);
         }
         advanceTime(HEARTBEAT_INTERVAL_MILLIS, brokers);
-        assertEquals(3, brokers[0].updates.size());
+        assertEquals(2, brokers[0].updates.size());
         assertEquals(
                 100,
                 brokers[0].updates.stream()

@@ -1,0 +1,64 @@
+package io.fenceq.core.membership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.fenceq.core.BrokerOptions;
+import io.fenceq.core.Clock;
+import io.fenceq.core.CoreMetrics;
+import io.fenceq.core.common.Context;
+import io.fenceq.store.Member;
+import io.fenceq.store.Store;
+import io.fenceq.store.testing.InMemoryCluster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest implements Clock {
+    private final InMemoryCluster cluster = new InMemoryCluster(8);
+    private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
+    private long nowNanos;
+
+    @Override
+    public long getNanos() {
+        return nowNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return 0;
+    }
+
+    @Test
+    void adoptsOnlyTheLastOfTheViewsThatArriveBeforeAFlush() {
+        Store store = cluster.connect(storeCallbacks::add);
+        var context = new Context(
+                "self",
+                store.getLayout(),
+                BrokerOptions.getDefaults(),
+                this,
+                new SplittableRandom(1),
+                new CoreMetrics());
+        var membership = new Membership(context, store, new Member("self", 100, "", "", false));
+        // The broker registers, and then ends its standby.
+        for (int count = 0; count < 5; count++) runIteration(context);
+        List<Integer> adoptedMemberCounts = new ArrayList<>();
+        membership.addListener(previousView ->
+                adoptedMemberCounts.add(membership.getView().members().size()));
+
+        for (int index = 0; index < 5; index++) {
+            cluster.connect(storeCallbacks::add)
+                    .sendHeartbeat(new Member("broker-" + index, index, "", "", false), view -> {});
+        }
+        runIteration(context);
+
+        assertEquals(List.of(6), adoptedMemberCounts);
+    }
+
+    private void runIteration(Context context) {
+        while (!storeCallbacks.isEmpty()) storeCallbacks.remove().run();
+        nowNanos++;
+        context.timers.runDueTimers();
+    }
+}

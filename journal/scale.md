@@ -220,3 +220,23 @@ machines of the 80 with pings of 14 to 18 ms gave a p99 of 165 ms. During restar
 
 A change of the view costs each of 400 brokers about 3.6 ms with the C1 compiler alone, of which 2.2 ms is placement (microbenchmark). An
 incremental placement was not built.
+
+## A loop of views after a partition
+
+The rehearsal of b4e72f7 on 100 machines (172 brokers, two per core) failed. When a zone's cut healed, completions fell from 4,000/s to under 200/s and
+stayed there for the remaining two minutes, also without load. About 16 brokers a second expired and joined again, and 126,431 enqueues failed. There was no violation.
+
+The store sent up to 29 views a second, and a broker worked through every one. In 5 of 18 stack samples, the core thread was computing a placement, mostly the
+vertex cover of the reported links. So its heartbeats were late, and each expiry and join was another view for everybody.
+
+| Change | Why |
+|---|---|
+| A broker adopts only the last view of an iteration | Its work per iteration is bounded, however far behind it is. |
+| The vertex cover uses arrays instead of a Guava graph | It made up to n / 2 passes over n nodes, with several hash lookups per node. |
+| 2,000 instead of 5,000 deltas/s | Fewer views, at the price of up to 200 ms before a change is published to 400 brokers. |
+
+They were measured only together, on the same machines, with the partition alone: completions were back at the full rate 5 s after it healed. The run on 1,000
+machines then had all faults. The rolling restart of 400 brokers ran before these changes. Release 0.1.0 did not report broken links, which may be why it passed.
+
+On 1,000 machines, distributing the files took longer than the generators' start time allowed, so the first series of faults ran without load, and two generators of the
+second attempt failed while it ended. The reports of the other three were not kept; only their verdicts and counts were read.

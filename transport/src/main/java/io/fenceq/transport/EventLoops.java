@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 /** Creates the event loops that connections run on: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
-    private static final long PACED_INTERVAL_NANOS = 100_000;
+    private static final long PACED_INTERVAL_NANOS = 200_000;
 
     private EventLoops() {}
 

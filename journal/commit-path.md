@@ -129,7 +129,7 @@ run it ranged from 4.3 to 16.6 ms for one variant, so no single row has a proven
 | With several writes in flight, the resend deadline is 10 ms longer | Not timed alone | Not timed alone | Overdue writes per second: 39 to 1 on a contended `peer`, and 70 to 3 at 90,000-110,000 tasks/s (two runs). On `reference`, 105 to 39 (two runs), of which 35 are injected. |
 | 8 writes in flight instead of 4, while the median commit takes under 2 ms | 2.29 to 2.26 | 3.09 to 3.03 (with a limit of 1.3 ms) | Halves the wait for a write request on `peer`; 0.25 cores |
 | 6 entries in flight instead of 3 | 2.26 to 2.22 | 3.03 to 2.84 | The wait for an entry at p99: 0.52 to 0.36 ms, and 0.79 to 0.37 ms; 0.1-0.2 cores |
-| The core is paced at 100 µs instead of 200 | 2.22 to 2.04 | 2.84 to 2.64 (with the limit raised to 2 ms) | 0.45 cores on `peer` |
+| The core is paced at 100 µs instead of 200 | 2.22 to 2.04 | 2.84 to 2.64 (with the limit raised to 2 ms) | 0.45 cores on `peer`. [Undone](event-loop-pacing.md) |
 | No pacing of the core, instead of 100 µs | 2.01 to 1.93 | Not timed | Not kept |
 | No entry interval, with 3 entries in flight | 2.09 to 2.21 | Not timed | Not kept: the three entries leave together, and the next command waits for a round trip |
 

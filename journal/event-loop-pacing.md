@@ -75,7 +75,10 @@ One run of `peer` at 30,000 tasks/s, in which the settings changed every 5 s. Th
 ## Choice
 
 Only the core's loop is paced, at 200 µs with a burst of 16 iterations, so that a lightly loaded broker adds no delay.
-The interval later became 100 µs; see [commit-path.md](commit-path.md#smaller-changes).
+An interval of 100 µs [lowered the median in slices of a few seconds](commit-path.md#smaller-changes), and was undone after runs of 60 s.
+There it kept the core threads 82% busy instead of 73%, and `reference` had a p99 of 8.5, 10.5, 15.2 and 9.3 ms, against 8.6, 7.6 and 9.6 ms
+with 200 µs on another VM. `peer` had 1.8 / 4.0 ms against 1.9 / 3.8 ms, and 22 µs more CPU per task. **Wrong guess:** that short slices predict a
+p99. A few slow seconds per minute set it.
 
 ## Not tried
 

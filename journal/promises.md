@@ -143,6 +143,10 @@ Java one, and an operator over HTTP, for these promises:
 | b4e72f7 | PostgreSQL | 137,584 | 66,877 | 14 | 0 |
 | 093665a | Built-in | 150,988 | 75,998 | 17 | 0 |
 | 093665a | PostgreSQL | 146,842 | 28,890 | 12 | 0 |
+| 0404083 | Built-in | 111,855 | 37,171 | 12 | 0 |
+| 0404083 | PostgreSQL | 118,651 | 25,900 | 11 | 0 |
+| 4ea8c82 | Built-in | 81,414 | 12 | 8 | 0 |
+| 4ea8c82 | PostgreSQL | 107,253 | 10,261 | 9 | 0 |
 
 No defect was planted for the new checks.
 
@@ -159,6 +163,7 @@ The product's changes from 0.2.0 to 0.3.0 were read, and no way to lose, duplica
 | `TruthfulResponses`, `CommittedState` | A call begins with the first copy of its `requestId`; rows for those IDs | Yes |
 | `QueueLabels`, the operator of `chaos` | No allowance for changes that apply late; seven scenarios | Stricter |
 | `AdmissionControlTest` | The load has its own random sequence. One rate is measured over 6 s instead of 3. | The same limits, on other samples. Three of its cases [fail on about one seed in ten](overload.md). |
+| `QueueDeletionScenarioTest`, `MembershipServiceTest` | Prepares the route on every gateway; expects 2 deltas instead of 3, for the lower delta rate | Yes |
 | The load generator | Workers beyond the first 300 bypass the fault proxies | Yes: no earlier workload with faults had that many |
 
 ### The soak's workload
@@ -166,3 +171,9 @@ The product's changes from 0.2.0 to 0.3.0 were read, and no way to lose, duplica
 The `reference` shape was tried again, on 16 cores. In its first minute the cluster completed less than a third of 30,000 tasks/s, and the run was
 ended. The generator with its fault proxies took 6 of the cores, other jobs about 2, and the host withheld 11% of the machine's CPU time. So the
 run does not show what the nodes alone could carry. The soak therefore has two workloads: the rate on 12 queues, and the shape at a tenth of the rate.
+
+**The soak at the full rate failed.** In minute 50 an emptied replica copied a checkpoint of 4.6 GB in 31 s, and at once a second, newer one in 56 s. It caught
+up about a second after the harness's limit of 90 s. A double copy had also occurred in minute 12. The leader is meant to keep its log during a copy, and
+the cause of the second copy was not found, so it is not known whether copies can repeat without end. This is not fixed. The
+[figures](../docs/testing.md#soak) also show that glibc's fragmentation, not a leak, raises a replica's resident memory. The soak of 08cc01e had passed
+its hour, with 108,905,132 tasks and no failed enqueue.

@@ -17,6 +17,7 @@ import java.util.List;
  */
 public final class MutableTaskRecord {
     public long taskId;
+    public long firstTaskId;
     public long contentDigest;
     public TaskState state = TaskState.TASK_STATE_UNSPECIFIED;
     public int attempt;
@@ -46,6 +47,9 @@ public final class MutableTaskRecord {
     /** Immutable, because few tasks have any. */
     public List<Continuation> continuations = List.of();
 
+    /** Immutable, because few tasks have any. */
+    public List<Long> extensionIds = List.of();
+
     public long sharedDelayStartMillis;
     public final List<TaskEvent> history = new ArrayList<>(2);
 
@@ -53,6 +57,8 @@ public final class MutableTaskRecord {
 
     public MutableTaskRecord(TaskRecord record) {
         taskId = record.getTaskId();
+        firstTaskId = record.getFirstTaskId();
+        extensionIds = record.getExtensionIdsList();
         contentDigest = record.getContentDigest();
         state = record.getState();
         attempt = record.getAttempt();
@@ -85,6 +91,11 @@ public final class MutableTaskRecord {
         return continuations.size() + 1;
     }
 
+    /** Returns the task's ID before any redrive. */
+    public long getFirstTaskId() {
+        return firstTaskId == 0 ? taskId : firstTaskId;
+    }
+
     /** Returns the queue of the enqueue, whose watermarks and task key retention apply to the task. */
     public long getOriginQueueId() {
         return originQueueId == 0 ? queueId : originQueueId;
@@ -102,6 +113,7 @@ public final class MutableTaskRecord {
         leaseSecret = 0;
         sessionId = 0;
         leaseMillis = 0;
+        extensionIds = List.of();
         skippedAttemptCount = 0;
         originQueueId = 0;
         bodyId = 0;
@@ -148,6 +160,9 @@ public final class MutableTaskRecord {
         for (int i = 0; i < continuations.size(); i++)
             output.writeMessage(TaskRecord.CONTINUATIONS_FIELD_NUMBER, continuations.get(i));
         writeVarint(output, TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);
+        writeVarint(output, TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
+        for (int i = 0; i < extensionIds.size(); i++)
+            output.writeFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
     }
 
     private void writeOrderingKey(CodedOutputStream output) throws IOException {

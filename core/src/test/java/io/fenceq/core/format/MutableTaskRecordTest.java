@@ -38,7 +38,8 @@ class MutableTaskRecordTest {
         String text = "k\u00e9y".repeat(1 + random.nextInt(1_000));
         return switch (field.getJavaType()) {
             case INT -> random.nextInt();
-            case LONG -> random.nextLong();
+            case LONG ->
+                field.isRepeated() ? List.of(random.nextLong(), random.nextLong()) : (Object) random.nextLong();
             case BOOLEAN -> true;
             case STRING -> text;
             case BYTE_STRING -> ByteString.copyFromUtf8(text);

@@ -51,6 +51,8 @@ public final class MutableTaskRecord {
     public List<Long> extensionIds = List.of();
 
     public long sharedDelayStartMillis;
+    public int unconfirmedAttemptCount;
+    public boolean isUnconfirmed;
     public final List<TaskEvent> history = new ArrayList<>(2);
 
     public MutableTaskRecord() {}
@@ -83,6 +85,8 @@ public final class MutableTaskRecord {
         bodyId = record.getBodyId();
         continuations = record.getContinuationsList();
         sharedDelayStartMillis = record.getSharedDelayStartMillis();
+        unconfirmedAttemptCount = record.getUnconfirmedAttemptCount();
+        isUnconfirmed = record.getIsUnconfirmed();
         history.addAll(record.getHistoryList());
     }
 
@@ -118,6 +122,8 @@ public final class MutableTaskRecord {
         originQueueId = 0;
         bodyId = 0;
         sharedDelayStartMillis = 0;
+        unconfirmedAttemptCount = 0;
+        isUnconfirmed = false;
     }
 
     void writeTo(CodedOutputStream output) throws IOException {
@@ -160,6 +166,8 @@ public final class MutableTaskRecord {
         for (int i = 0; i < continuations.size(); i++)
             output.writeMessage(TaskRecord.CONTINUATIONS_FIELD_NUMBER, continuations.get(i));
         writeVarint(output, TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);
+        writeVarint(output, TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
+        if (isUnconfirmed) output.writeBool(TaskRecord.IS_UNCONFIRMED_FIELD_NUMBER, true);
         writeVarint(output, TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
         for (int i = 0; i < extensionIds.size(); i++)
             output.writeFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));

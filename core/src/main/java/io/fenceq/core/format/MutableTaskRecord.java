@@ -43,6 +43,7 @@ public final class MutableTaskRecord {
     public int skippedAttemptCount;
     public long originQueueId;
     public long bodyId;
+    public long stateChangeId;
 
     /** Immutable, because few tasks have any. */
     public List<Continuation> continuations = List.of();
@@ -83,6 +84,7 @@ public final class MutableTaskRecord {
         skippedAttemptCount = record.getSkippedAttemptCount();
         originQueueId = record.getOriginQueueId();
         bodyId = record.getBodyId();
+        stateChangeId = record.getStateChangeId();
         continuations = record.getContinuationsList();
         sharedDelayStartMillis = record.getSharedDelayStartMillis();
         unconfirmedAttemptCount = record.getUnconfirmedAttemptCount();
@@ -98,6 +100,11 @@ public final class MutableTaskRecord {
     /** Returns the task's ID before any redrive. */
     public long getFirstTaskId() {
         return firstTaskId == 0 ? taskId : firstTaskId;
+    }
+
+    /** Returns the ID that was allocated when the task, or its current step, entered its queue. */
+    public long getEntryId() {
+        return bodyId == 0 ? getFirstTaskId() : bodyId;
     }
 
     /** Returns the queue of the enqueue, whose watermarks and task key retention apply to the task. */
@@ -121,6 +128,7 @@ public final class MutableTaskRecord {
         skippedAttemptCount = 0;
         originQueueId = 0;
         bodyId = 0;
+        stateChangeId = 0;
         sharedDelayStartMillis = 0;
         unconfirmedAttemptCount = 0;
         isUnconfirmed = false;
@@ -171,6 +179,7 @@ public final class MutableTaskRecord {
         writeVarint(output, TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
         for (int i = 0; i < extensionIds.size(); i++)
             output.writeFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
+        writeVarint(output, TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
     }
 
     private void writeOrderingKey(CodedOutputStream output) throws IOException {

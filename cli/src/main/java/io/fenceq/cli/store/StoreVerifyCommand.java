@@ -4,6 +4,7 @@ import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.transport.Handshake;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +40,13 @@ final class StoreVerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         StoreAdmin admin = tls.createStoreAdmin();
         NodeStatus status = admin.getStatus(addresses.get(0), STATUS_TIMEOUT);
+        for (String address : addresses.subList(1, addresses.size())) {
+            long clusterId = admin.getStatus(address, STATUS_TIMEOUT).clusterId();
+            if (clusterId != status.clusterId() && clusterId != Handshake.UNKNOWN_CLUSTER_ID) {
+                throw new IOException(addresses.get(0) + " and " + address
+                        + " are in different replica sets; verify one set at a time");
+            }
+        }
         List<String> replicaNames = status.replicaNames();
         // Only a leader compares checksums, and it need not be among the given addresses.
         List<String> allAddresses = Stream.concat(
@@ -47,7 +55,8 @@ final class StoreVerifyCommand implements Callable<Integer> {
                 .distinct()
                 .toList();
         for (int group = 0; group < status.groups().size(); group++) {
-            ChecksumReport report = admin.compareChecksums(allAddresses, group, Duration.ofSeconds(timeoutSeconds));
+            ChecksumReport report =
+                    admin.compareChecksums(allAddresses, status.clusterId(), group, Duration.ofSeconds(timeoutSeconds));
             if (report.hasMismatch()) {
                 throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
                         + new TreeMap<>(report.checksumByNode()));

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.EventLoops;
@@ -66,6 +68,48 @@ class ReplicaSetsTest {
     }
 
     @Test
+    void refusesAddressesOfTwoClusters() throws Exception {
+        String first = startSet(ReplicaSet.SINGLE);
+        String second = startSet(ReplicaSet.SINGLE);
+        String unreachable = LoopbackPorts.reserveAddress();
+
+        assertRefused("belong to different clusters", first, unreachable, second);
+        assertExportRefused("belong to different clusters", first, unreachable, second);
+        assertInstanceOf(WriteResult.Acquired.class, acquireShard(connectClient(unreachable, first), 0, 7));
+        assertEquals(7, exportFirstShard(unreachable, first).owner());
+    }
+
+    @Test
+    void neitherExportsNorBindsForeignSet() throws Exception {
+        String first = startSet(new ReplicaSet(0, 2));
+        String second = startSet(new ReplicaSet(1, 2));
+        String foreign = startSet(new ReplicaSet(0, 2));
+        acquireShard(connectClient(first, second), 0, 7);
+
+        assertEquals(7, exportFirstShard(second, first).owner());
+        assertExportRefused("set 1/2 has been used with other", foreign, second);
+        assertExportRefused("belong to different clusters", first, second, foreign);
+        assertRefused("belong to different clusters", first, second, foreign);
+        assertRefused("set 1/2 has been used with other", foreign, second);
+        Store foreignStore = connectClient(foreign, startSet(new ReplicaSet(1, 2)));
+        assertInstanceOf(WriteResult.Acquired.class, acquireShard(foreignStore, 0, 8));
+    }
+
+    @Test
+    void takesNoSnapshotFromAnotherClusterAtReplicaAddress() throws Exception {
+        String address = startSet(ReplicaSet.SINGLE);
+        try (var exporter = new RaftStoreExporter(TransportSecurity.PLAINTEXT, List.of(address))) {
+            nodes.remove(0).close();
+            directory = directory.resolve("replacement");
+            startNode(address, ReplicaSet.SINGLE);
+            new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, TIMEOUT);
+
+            var failure = assertThrows(IOException.class, () -> exporter.exportShard(0, rows -> {}));
+            assertTrue(failure.getMessage().contains("has clusterId"), failure.getMessage());
+        }
+    }
+
+    @Test
     void refusesToStartADirectoryAsAnotherSet() throws Exception {
         String address = startSet(new ReplicaSet(0, 2));
         nodes.remove(0).close();
@@ -106,6 +150,17 @@ class ReplicaSetsTest {
 
     private void assertRefused(String expectedText, String... addresses) {
         ExecutionException failure = assertThrows(ExecutionException.class, () -> connectClient(addresses));
+        assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
+    }
+
+    private static LeaseRecord exportFirstShard(String... addresses) throws Exception {
+        try (var exporter = new RaftStoreExporter(TransportSecurity.PLAINTEXT, List.of(addresses))) {
+            return exporter.exportShard(0, rows -> {});
+        }
+    }
+
+    private static void assertExportRefused(String expectedText, String... addresses) {
+        IOException failure = assertThrows(IOException.class, () -> exportFirstShard(addresses));
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
     }
 

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to a node of any cluster. It connects for the first request, and again after a failure. */
+/** Sends requests to one node. It connects for the first request, and again after a failure. */
 @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
 final class AdminConnection implements ConnectionListener {
     /** Suits every request that a node answers from memory. */
@@ -58,18 +58,21 @@ final class AdminConnection implements ConnectionListener {
     private @Nullable Connection connection;
     private long lastRequestId;
 
-    AdminConnection(EventLoop eventLoop, TransportSecurity security, String address, String clientName) {
+    /** The handshake fails if the node is not of {@code clusterId}. {@link Handshake#UNKNOWN_CLUSTER_ID} matches any node. */
+    AdminConnection(
+            EventLoop eventLoop, TransportSecurity security, String address, long clusterId, String clientName) {
         Addresses.parseAddress(address);
         this.eventLoop = eventLoop;
         this.security = security;
         this.address = address;
-        this.handshake = new Handshake(Purpose.STORE_CLIENT, 0, Handshake.UNKNOWN_CLUSTER_ID, clientName);
+        this.handshake = new Handshake(Purpose.STORE_CLIENT, 0, clusterId, clientName);
     }
 
-    /** Sends one request on a connection of its own. */
+    /** Sends one request to a node of any cluster, on a connection of its own. */
     static <T> CompletableFuture<T> sendSingleRequest(
             EventLoop eventLoop, TransportSecurity security, String address, String clientName, Request<T> request) {
-        AdminConnection node = new AdminConnection(eventLoop, security, address, clientName);
+        AdminConnection node =
+                new AdminConnection(eventLoop, security, address, Handshake.UNKNOWN_CLUSTER_ID, clientName);
         return node.sendRequest(request).whenComplete((value, failure) -> node.disconnect("closed locally"));
     }
 

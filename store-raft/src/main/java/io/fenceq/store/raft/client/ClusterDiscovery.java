@@ -3,121 +3,138 @@ package io.fenceq.store.raft.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
-import io.fenceq.store.Store;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks every seed for its description, until one of each replica set has answered or the result is cancelled. */
+/** Finds the replica sets at the seed addresses, and refuses addresses of different clusters. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each attempt handles its own failure.
-final class ClusterDiscovery {
+record ClusterDiscovery(
+        EventLoop eventLoop, TransportSecurity security, List<String> seedAddresses, String clientName) {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
 
-    private final CompletableFuture<Store> result = new CompletableFuture<>();
-    private final Set<String> unansweredSeeds;
-    private final SortedMap<Integer, ClusterDescription> descriptionsBySetIndex = new TreeMap<>();
-    private final EventLoop eventLoop;
-    private final TransportSecurity security;
-    private final String clientName;
-    private final Function<ClusterDescription, Store> storeFactory;
-    private @Nullable String lastFailure;
-    private boolean hasEverySet;
+    /** The seed addresses do not form one store, so a retry cannot succeed. */
+    static final class InvalidSeedsException extends IOException {
+        private static final long serialVersionUID = 1;
 
-    private ClusterDiscovery(
-            EventLoop eventLoop,
-            TransportSecurity security,
-            List<String> seedAddresses,
-            String clientName,
-            Function<ClusterDescription, Store> storeFactory) {
-        this.unansweredSeeds = new HashSet<>(seedAddresses);
-        this.eventLoop = eventLoop;
-        this.security = security;
-        this.clientName = clientName;
-        this.storeFactory = storeFactory;
+        InvalidSeedsException(String message) {
+            super(message);
+        }
     }
 
-    static CompletableFuture<Store> discoverStore(
-            EventLoop eventLoop,
-            TransportSecurity security,
-            List<String> seedAddresses,
-            String clientName,
-            Function<ClusterDescription, Store> storeFactory) {
-        ClusterDiscovery discovery = new ClusterDiscovery(eventLoop, security, seedAddresses, clientName, storeFactory);
-        seedAddresses.forEach(address -> eventLoop.execute(() -> discovery.askSeed(address)));
-        return discovery.result;
+    private record SeedResponse(
+            String address,
+            @Nullable ClusterDescription description,
+            @Nullable Throwable failure) {}
+
+    /** Repeats {@link #describeSets} until it succeeds, the seeds prove invalid, or the result is cancelled. */
+    CompletableFuture<List<ClusterDescription>> waitForSets() {
+        var result = new CompletableFuture<List<ClusterDescription>>();
+        eventLoop.execute(() -> runAttempt(result, /* isFirstAttempt= */ true));
+        return result;
     }
 
-    private void askSeed(String address) {
-        if (isFinished()) return;
-        AdminConnection.sendSingleRequest(
+    /**
+     * Asks every seed once, and returns one description per replica set, ordered by index. It waits for each seed's
+     * response or timeout, because the fastest seed may be the one of another cluster.
+     */
+    CompletableFuture<List<ClusterDescription>> describeSets() {
+        List<CompletableFuture<SeedResponse>> responses =
+                seedAddresses.stream().map(this::askSeed).toList();
+        return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(unused -> mergeResponses(
+                        responses.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private void runAttempt(CompletableFuture<List<ClusterDescription>> result, boolean isFirstAttempt) {
+        if (result.isDone()) return;
+        describeSets().whenComplete((sets, failure) -> {
+            Throwable cause = failure == null ? null : Throwables.getRootCause(failure);
+            if (cause == null) {
+                result.complete(sets);
+            } else if (cause instanceof InvalidSeedsException) {
+                result.completeExceptionally(cause);
+            } else if (!result.isDone()) {
+                if (isFirstAttempt) LOG.warn("Waiting for the store: {}", cause.getMessage());
+                eventLoop.schedule(
+                        () -> runAttempt(result, /* isFirstAttempt= */ false),
+                        NodeConnection.RECONNECT_DELAY_MILLIS,
+                        MILLISECONDS);
+            }
+        });
+    }
+
+    private CompletableFuture<SeedResponse> askSeed(String address) {
+        return AdminConnection.sendSingleRequest(
                         eventLoop,
                         security,
                         address,
                         clientName,
                         AdminConnection.Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))
-                .whenComplete((description, failure) -> {
-                    if (isFinished()) return;
-                    if (failure == null) {
-                        addDescription(address, description);
-                    } else {
-                        lastFailure =
-                                String.valueOf(Throwables.getRootCause(failure).getMessage());
-                        eventLoop.schedule(() -> askSeed(address), NodeConnection.RECONNECT_DELAY_MILLIS, MILLISECONDS);
-                    }
-                    if (!unansweredSeeds.remove(address) || !unansweredSeeds.isEmpty() || isFinished()) return;
-                    if (lastFailure != null) LOG.warn("Waiting for the store: {}", lastFailure);
-                    else
-                        result.completeExceptionally(new IOException(
-                                "the store addresses cover only the replica sets " + descriptionsBySetIndex.keySet()
-                                        + " of " + description.replicaSet().count()));
-                });
+                .handle((description, failure) -> new SeedResponse(address, description, failure));
     }
 
-    private boolean isFinished() {
-        return hasEverySet || result.isDone();
-    }
-
-    private void addDescription(String address, ClusterDescription description) {
-        for (ClusterDescription other : descriptionsBySetIndex.values()) {
-            if (!describeShape(other).equals(describeShape(description))) {
-                result.completeExceptionally(
-                        new IOException("store node " + address + " has " + describeShape(description) + ", but "
-                                + other.replicaAddresses() + " have " + describeShape(other)));
-                return;
+    private static CompletableFuture<List<ClusterDescription>> mergeResponses(List<SeedResponse> responses) {
+        SortedMap<Integer, ClusterDescription> descriptionsBySetIndex = new TreeMap<>();
+        Map<Integer, String> addressesBySetIndex = new TreeMap<>();
+        Throwable failure = null;
+        int setCount = 1;
+        for (SeedResponse response : responses) {
+            ClusterDescription description = response.description();
+            if (description == null) {
+                failure = response.failure();
+                continue;
             }
+            for (ClusterDescription other : descriptionsBySetIndex.values()) {
+                String difference = findDifference(other, description);
+                if (difference != null) {
+                    return CompletableFuture.failedFuture(new InvalidSeedsException("the store nodes "
+                            + addressesBySetIndex.get(other.replicaSet().index()) + " and " + response.address()
+                            + " belong to different clusters: " + difference));
+                }
+            }
+            descriptionsBySetIndex.merge(
+                    description.replicaSet().index(), description, ClusterDiscovery::mergeReplicas);
+            addressesBySetIndex.putIfAbsent(description.replicaSet().index(), response.address());
+            setCount = description.replicaSet().count();
         }
-        descriptionsBySetIndex.putIfAbsent(description.replicaSet().index(), description);
-        hasEverySet = descriptionsBySetIndex.size() == description.replicaSet().count();
-        if (!hasEverySet) return;
-        List<Store> sets =
-                descriptionsBySetIndex.values().stream().map(storeFactory).toList();
-        if (sets.size() == 1) {
-            if (!result.complete(sets.get(0))) sets.get(0).close();
-            return;
-        }
-        var store = new ShardedStore(sets);
-        result.exceptionallyAsync(
-                failure -> {
-                    store.close();
-                    return store;
-                },
-                eventLoop);
-        store.verifyIdentity().whenComplete((verified, failure) -> {
-            if (failure == null) result.complete(store);
-            else result.completeExceptionally(failure);
-        });
+        if (descriptionsBySetIndex.size() == setCount)
+            return CompletableFuture.completedFuture(List.copyOf(descriptionsBySetIndex.values()));
+        return CompletableFuture.failedFuture(
+                failure != null
+                        ? failure
+                        : new InvalidSeedsException("the store addresses cover only the replica sets "
+                                + descriptionsBySetIndex.keySet() + " of " + setCount));
+    }
+
+    /** A node that was removed, or that lags, reports outdated replicas. */
+    private static ClusterDescription mergeReplicas(ClusterDescription first, ClusterDescription second) {
+        List<String> addresses = Stream.concat(first.replicaAddresses().stream(), second.replicaAddresses().stream())
+                .distinct()
+                .toList();
+        return new ClusterDescription(first.layout(), addresses, first.replicaSet());
+    }
+
+    /** Returns null if both descriptions can be of one store. */
+    private static @Nullable String findDifference(ClusterDescription first, ClusterDescription second) {
+        if (!describeShape(first).equals(describeShape(second)))
+            return "the first has " + describeShape(first) + ", and the second " + describeShape(second);
+        long firstId = first.layout().clusterId();
+        long secondId = second.layout().clusterId();
+        return first.replicaSet().equals(second.replicaSet()) && firstId != secondId
+                ? "the first has clusterId " + firstId + ", and the second " + secondId
+                : null;
     }
 
     private static String describeShape(ClusterDescription description) {

@@ -75,16 +75,41 @@ public final class RaftStoreClient implements Store {
      *
      * @throws IllegalArgumentException if there is no address, or one is malformed
      */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callbacks handle both outcomes.
     public static CompletableFuture<Store> connect(
             EventLoop eventLoop, TransportSecurity security, List<String> seedAddresses, String clientName) {
         if (seedAddresses.isEmpty()) throw new IllegalArgumentException("at least one store address is required");
         seedAddresses.forEach(Addresses::parseAddress);
-        return ClusterDiscovery.discoverStore(
-                eventLoop,
-                security,
-                seedAddresses,
-                clientName,
-                cluster -> new RaftStoreClient(eventLoop, security, cluster, clientName));
+        var discovery = new ClusterDiscovery(eventLoop, security, seedAddresses, clientName).waitForSets();
+        var result = new CompletableFuture<Store>();
+        result.whenComplete((store, failure) -> discovery.cancel(false));
+        discovery.whenCompleteAsync(
+                (sets, failure) -> {
+                    if (failure != null) {
+                        result.completeExceptionally(failure);
+                    } else {
+                        combineSets(
+                                eventLoop,
+                                sets.stream()
+                                        .<Store>map(set -> new RaftStoreClient(eventLoop, security, set, clientName))
+                                        .toList(),
+                                result);
+                    }
+                },
+                eventLoop);
+        return result;
+    }
+
+    /** Completes {@code result} with one store over {@code sets}, and closes them if it fails or is cancelled. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
+    private static void combineSets(EventLoop eventLoop, List<Store> sets, CompletableFuture<Store> result) {
+        result.whenCompleteAsync(
+                (store, failure) -> {
+                    if (failure != null) sets.forEach(Store::close);
+                },
+                eventLoop);
+        if (sets.size() == 1) result.complete(sets.get(0));
+        else new ShardedStore(sets).verifyIdentity(result);
     }
 
     /** Returns a client for the shards of one replica set, which its nodes serve in spite of their recovery locks. */

@@ -6,6 +6,7 @@ import io.fenceq.store.raft.client.AdminConnection.Request;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
@@ -16,12 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Exports shards from one snapshot per group. The leaders take all of them when the first shard is exported. */
 public final class RaftStoreExporter implements StoreExporter {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
     /** Well below the time after which a node releases an unused snapshot. */
     private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
 
@@ -29,25 +29,25 @@ public final class RaftStoreExporter implements StoreExporter {
 
     private record GroupId(int setIndex, int group) {}
 
-    private record Export(String address, int group, long id, int firstShard) {}
+    private record NodeId(String address, long clusterId) {}
+
+    private record Export(NodeId node, int group, long id, int firstShard) {}
 
     private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-export");
     private final TransportSecurity security;
-    private final List<String> seedAddresses;
-    private final ClusterDescription anySet;
-    private final Map<Integer, ClusterDescription> descriptionsBySetIndex = new HashMap<>();
-    private final Map<String, AdminConnection> connectionsByAddress = new HashMap<>();
+    private final List<ClusterDescription> sets;
+    private final Map<NodeId, AdminConnection> connectionsByNode = new HashMap<>();
     private final Map<GroupId, Export> exportsByGroup = new HashMap<>();
     private long keepAliveNanos;
 
-    /** {@code seedAddresses} must include a running node of each replica set. */
+    /** {@code seedAddresses} must include a running node of each replica set, and no node of another store. */
     public RaftStoreExporter(TransportSecurity security, List<String> seedAddresses)
             throws IOException, InterruptedException {
         this.security = security;
-        this.seedAddresses = seedAddresses;
         try {
-            anySet = StoreAdmin.retryCall(
-                    CONNECT_TIMEOUT, () -> StoreAdmin.getFirstResult(seedAddresses, this::describeSet));
+            sets = StoreAdmin.retryCall(
+                    CONNECT_TIMEOUT,
+                    new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::describeSets);
         } catch (IOException | InterruptedException e) {
             close();
             throw e;
@@ -56,13 +56,14 @@ public final class RaftStoreExporter implements StoreExporter {
 
     @Override
     public int getShardCount() {
-        return anySet.layout().getShardCount();
+        return sets.get(0).layout().getShardCount();
     }
 
     @Override
     public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException {
         if (exportsByGroup.isEmpty()) {
             for (int otherShard = 0; otherShard < getShardCount(); otherShard++) openExport(otherShard);
+            checkBinding();
             keepAliveNanos = System.nanoTime();
         }
         Export export = openExport(shard);
@@ -81,6 +82,18 @@ public final class RaftStoreExporter implements StoreExporter {
         EventLoops.stopEventLoop(eventLoop);
     }
 
+    private void checkBinding() throws IOException, InterruptedException {
+        long clusterId = ShardedStore.computeClusterId(
+                sets.stream().map(ClusterDescription::layout).toList());
+        for (ClusterDescription set : sets) {
+            Export export = openExport(set, 0, ReplicaSet.IDENTITY_SHARD);
+            LeaseRecord lease =
+                    readChunk(export, ReplicaSet.IDENTITY_SHARD, new byte[0]).lease();
+            if (ShardedStore.isBoundToOtherSets(lease, clusterId))
+                throw ShardedStore.createBindingError(set.replicaSet());
+        }
+    }
+
     /** The other groups are idle while one large shard is read. */
     private void keepExportsAlive() throws IOException, InterruptedException {
         if (System.nanoTime() - keepAliveNanos < KEEP_ALIVE_INTERVAL.toNanos()) return;
@@ -97,53 +110,35 @@ public final class RaftStoreExporter implements StoreExporter {
                         .writeBytes(fromKey),
                 ExportChunk::decode,
                 TIMEOUT);
-        return callAnyNode(List.of(export.address()), address -> sendRequest(address, request));
+        return StoreAdmin.retryCall(TIMEOUT, () -> sendRequest(export.node(), request));
     }
 
     private Export openExport(int shard) throws IOException, InterruptedException {
-        int setIndex = anySet.replicaSet().getSetIndex(shard);
-        var id = new GroupId(setIndex, getDescription(setIndex).layout().getGroup(shard));
+        ClusterDescription set = sets.get(sets.get(0).replicaSet().getSetIndex(shard));
+        return openExport(set, set.layout().getGroup(shard), shard);
+    }
+
+    private Export openExport(ClusterDescription set, int group, int shard) throws IOException, InterruptedException {
+        var id = new GroupId(set.replicaSet().index(), group);
         Export export = exportsByGroup.get(id);
         if (export != null) return export;
         Request<Long> request =
-                new Request<>(Messages.OPEN_EXPORT, body -> body.writeInt(id.group()), ByteBuf::readLong, TIMEOUT);
-        export = callAnyNode(
-                getDescription(id.setIndex()).replicaAddresses(),
-                address -> sendRequest(address, request)
-                        .thenApply(exportId -> new Export(address, id.group(), exportId, shard)));
+                new Request<>(Messages.OPEN_EXPORT, body -> body.writeInt(group), ByteBuf::readLong, TIMEOUT);
+        export = StoreAdmin.retryCall(
+                TIMEOUT,
+                () -> StoreAdmin.getFirstResult(set.replicaAddresses(), address -> {
+                    var node = new NodeId(address, set.layout().clusterId());
+                    return sendRequest(node, request).thenApply(exportId -> new Export(node, group, exportId, shard));
+                }));
         exportsByGroup.put(id, export);
         return export;
     }
 
-    private CompletableFuture<ClusterDescription> describeSet(String address) {
-        return sendRequest(address, Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode));
-    }
-
-    private CompletableFuture<ClusterDescription> describeSet(String address, int setIndex) {
-        return describeSet(address)
-                .thenCompose(description -> description.replicaSet().index() == setIndex
-                        ? CompletableFuture.completedFuture(description)
-                        : CompletableFuture.failedFuture(
-                                new IOException("no node of replica set " + setIndex + " answers")));
-    }
-
-    private ClusterDescription getDescription(int setIndex) throws IOException, InterruptedException {
-        ClusterDescription description = descriptionsBySetIndex.get(setIndex);
-        if (description == null) {
-            description = callAnyNode(seedAddresses, address -> describeSet(address, setIndex));
-            descriptionsBySetIndex.put(setIndex, description);
-        }
-        return description;
-    }
-
-    private <T> CompletableFuture<T> sendRequest(String address, Request<T> request) {
-        return connectionsByAddress
-                .computeIfAbsent(address, key -> new AdminConnection(eventLoop, security, key, CLIENT_NAME))
+    private <T> CompletableFuture<T> sendRequest(NodeId node, Request<T> request) {
+        return connectionsByNode
+                .computeIfAbsent(
+                        node,
+                        key -> new AdminConnection(eventLoop, security, key.address(), key.clusterId(), CLIENT_NAME))
                 .sendRequest(request);
-    }
-
-    private static <T> T callAnyNode(List<String> addresses, Function<String, CompletableFuture<T>> call)
-            throws IOException, InterruptedException {
-        return StoreAdmin.retryCall(TIMEOUT, () -> StoreAdmin.getFirstResult(addresses, call));
     }
 }

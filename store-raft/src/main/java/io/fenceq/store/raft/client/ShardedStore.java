@@ -2,6 +2,7 @@ package io.fenceq.store.raft.client;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
@@ -29,39 +30,55 @@ final class ShardedStore implements Store {
         this.sets = sets;
         StoreLayout first = sets.get(0).getLayout();
         groupsPerSet = first.groupCount();
-        Hasher hasher = Hashing.sha256().newHasher();
-        for (Store set : sets) hasher.putLong(set.getLayout().clusterId());
         var mapping = new ReplicaSet(0, sets.size());
         layout = new StoreLayout(
-                hasher.hash().asLong() >>> 1 | 1,
+                computeClusterId(sets.stream().map(Store::getLayout).toList()),
                 groupsPerSet * sets.size(),
                 IntStream.range(0, first.getShardCount())
                         .mapToObj(shard -> mapping.getSetIndex(shard) * groupsPerSet + first.getGroup(shard))
                         .toList());
     }
 
-    /**
-     * Records in each set that it belongs to this combination of sets, and fails if one belongs to another. Otherwise
-     * two brokers with different addresses could both own a shard, each in its own copy.
-     */
-    CompletableFuture<Store> verifyIdentity() {
-        var result = new CompletableFuture<Store>();
-        claimSet(0, result);
-        return result;
+    /** Returns the ID of a combination of sets, which owns the identity shard of each. {@code layouts} is ordered by set index. */
+    static long computeClusterId(List<StoreLayout> layouts) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        for (StoreLayout layout : layouts) hasher.putLong(layout.clusterId());
+        return hasher.hash().asLong() >>> 1 | 1;
     }
 
-    private void claimSet(int index, CompletableFuture<Store> result) {
+    static boolean isBoundToOtherSets(LeaseRecord identityLease, long clusterId) {
+        return identityLease.epoch() != 0 && identityLease.owner() != clusterId;
+    }
+
+    static IOException createBindingError(ReplicaSet set) {
+        return new IOException("replica set " + set
+                + " has been used with other replica sets than those at the given store addresses");
+    }
+
+    /**
+     * Records in each set that it belongs to this combination of sets, and completes {@code result}. That fails if one
+     * belongs to another. Otherwise two brokers with different addresses could both own a shard, each in its own copy.
+     */
+    void verifyIdentity(CompletableFuture<Store> result) {
+        var probe = WriteOperation.createLeaseProbe(ReplicaSet.IDENTITY_SHARD);
+        var claim = new WriteOperation.AcquireLease(ReplicaSet.IDENTITY_SHARD, layout.clusterId(), 0, "", 0);
+        // A claim is permanent, so a combination that is refused must not claim its unbound sets.
+        writeIdentity(0, probe, result, () -> writeIdentity(0, claim, result, () -> result.complete(this)));
+    }
+
+    /** Sends {@code operation} to each set from {@code index} on, and fails {@code result} at one of another combination. */
+    private void writeIdentity(
+            int index, WriteOperation operation, CompletableFuture<Store> result, Runnable onSuccess) {
         if (index == sets.size()) {
-            result.complete(this);
+            onSuccess.run();
             return;
         }
-        var claim = new WriteOperation.AcquireLease(ReplicaSet.IDENTITY_SHARD, layout.clusterId(), 0, "", 0);
-        sets.get(index).write(0, List.of(claim), results -> {
-            if (results.get(0) instanceof WriteResult.Fenced) {
-                result.completeExceptionally(new IOException("replica set " + index + "/" + sets.size()
-                        + " has been used with other replica sets than those at the given store addresses"));
+        sets.get(index).write(0, List.of(operation), results -> {
+            if (results.get(0) instanceof WriteResult.Fenced fenced
+                    && isBoundToOtherSets(fenced.lease(), layout.clusterId())) {
+                result.completeExceptionally(createBindingError(new ReplicaSet(index, sets.size())));
             } else {
-                claimSet(results.get(0) instanceof WriteResult.Acquired ? index + 1 : index, result);
+                writeIdentity(results.contains(WriteResult.UNKNOWN) ? index : index + 1, operation, result, onSuccess);
             }
         });
     }

@@ -12,11 +12,13 @@ import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Frames;
+import io.fenceq.transport.Handshake;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -115,13 +117,24 @@ public final class StoreAdmin {
     /** Makes the leader of {@code group}, among {@code addresses}, compare the replicas' whole state at one log index. */
     public ChecksumReport compareChecksums(List<String> addresses, int group, Duration timeout)
             throws IOException, InterruptedException {
+        return compareChecksums(addresses, Handshake.UNKNOWN_CLUSTER_ID, group, timeout);
+    }
+
+    /** Ignores those of {@code addresses} whose nodes are not of {@code clusterId}. */
+    public ChecksumReport compareChecksums(List<String> addresses, long clusterId, int group, Duration timeout)
+            throws IOException, InterruptedException {
         Request<ChecksumReport> request = new Request<>(
                 Messages.COMPARE_CHECKSUMS, body -> body.writeInt(group), StoreAdmin::decodeChecksums, timeout);
+        Map<String, AdminConnection> connectionsByAddress = new HashMap<>();
         return retryUntilTimeout(
                 timeout,
                 loop -> getFirstResult(
                         addresses,
-                        address -> AdminConnection.sendSingleRequest(loop, security, address, CLIENT_NAME, request)));
+                        address -> connectionsByAddress
+                                .computeIfAbsent(
+                                        address,
+                                        key -> new AdminConnection(loop, security, key, clusterId, CLIENT_NAME))
+                                .sendRequest(request)));
     }
 
     private static CompletableFuture<String> requireLeader(NodeStatus status, int group) {
@@ -181,6 +194,7 @@ public final class StoreAdmin {
                 return attempt.get().get(deadlineNanos - System.nanoTime(), NANOSECONDS);
             } catch (ExecutionException e) {
                 lastFailure = Throwables.getRootCause(e).getMessage();
+                if (e.getCause() instanceof ClusterDiscovery.InvalidSeedsException cause) throw cause;
                 if (Throwables.getRootCause(e) instanceof AdminConnection.RejectionException
                         && System.nanoTime() - rejectionDeadlineNanos > 0) throw new IOException(lastFailure, e);
                 Thread.sleep(RETRY_DELAY_MILLIS);

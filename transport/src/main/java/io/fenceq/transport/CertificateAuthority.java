@@ -66,7 +66,7 @@ public final class CertificateAuthority {
     /** Opens the authority in {@code directory}. Creates one only if neither of its files exists. */
     public static CertificateAuthority openOrCreate(Path directory) throws IOException {
         if (Files.notExists(getCertificateFile(directory, NAME)) && Files.notExists(getKeyFile(directory, NAME))) {
-            Files.createDirectories(directory);
+            DurableFiles.createDirectories(directory);
             KeyPair keys = generateKeyPair();
             // The random suffix tells the old and the new authority apart while nodes trust both.
             X500Name name = createName("fenceq CA " + Integer.toHexString(RANDOM.nextInt()));
@@ -148,7 +148,7 @@ public final class CertificateAuthority {
         try {
             String certificateText = formatPem(builder.build(new JcaContentSignerBuilder(algorithm).build(signingKey)));
             SecretFiles.replaceFile(getKeyFile(directory, name), formatPem(new JcaPKCS8Generator(ownKey, null)));
-            Files.writeString(getCertificateFile(directory, name), certificateText);
+            DurableFiles.replaceFile(getCertificateFile(directory, name), certificateText);
         } catch (OperatorCreationException e) {
             throw new IOException("cannot sign with the authority's key: " + e.getMessage(), e);
         }

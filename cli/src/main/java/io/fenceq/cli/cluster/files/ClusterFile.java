@@ -3,10 +3,10 @@ package io.fenceq.cli.cluster.files;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fenceq.transport.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,9 +40,8 @@ public record ClusterFile(int formatVersion, boolean isInitialized, List<Cluster
     }
 
     public void writeTo(Path dataDirectory) throws IOException {
-        Path temporaryPath = dataDirectory.resolve("cluster.json.tmp");
-        Files.writeString(temporaryPath, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
-        Files.move(temporaryPath, getPath(dataDirectory), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(
+                getPath(dataDirectory), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
     }
 
     public List<ClusterNode> findNodes(String role) {

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
-import io.fenceq.cli.backup.BackupRestorer;
 import io.fenceq.cli.backup.BackupSummary;
 import io.fenceq.cli.cluster.ClusterOptions;
 import io.fenceq.cli.cluster.LocalCluster;
@@ -192,7 +191,7 @@ class UpgradeTest {
     }
 
     @Test
-    void refusesDamagedTruncatedAndNewerBackupBeforeConnecting() throws Exception {
+    void refusesDamagedTruncatedAndNewerBackup() throws Exception {
         FormatFixture.extractArchive(listFixtures().get(0), directory);
         Path file = directory.resolve(FormatFixture.BACKUP_FILE_NAME);
         byte[] intact = Files.readAllBytes(file);
@@ -211,11 +210,7 @@ class UpgradeTest {
 
     private void assertRestoreFails(byte[] content, String expectedText) throws IOException {
         Path file = Files.write(directory.resolve("changed"), content);
-        var failure = assertThrows(
-                IOException.class,
-                () -> BackupRestorer.restoreBackup(file, (eventLoop, shardCount) -> {
-                    throw new AssertionError("connected to the store");
-                }));
+        var failure = assertThrows(IOException.class, () -> BackupSummary.verifyFile(file));
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
     }
 

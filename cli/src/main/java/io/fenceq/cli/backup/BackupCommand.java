@@ -55,10 +55,15 @@ public final class BackupCommand {
         }
     }
 
+    /** Reads only the header of {@code file}. */
+    public static int readShardCount(Path file) throws IOException {
+        return BackupReader.readHeader(file).shardCount();
+    }
+
     public static void restoreBackup(Path file, StoreLocation location, TransportSecurity security)
             throws IOException, InterruptedException {
         BackupSummary summary = BackupRestorer.restoreBackup(
-                file, (eventLoop, shardCount) -> location.connect(eventLoop, security, "restore", shardCount));
+                file, (eventLoop, shardCount) -> location.connectForRestore(eventLoop, security, shardCount));
         System.out.printf("""
                 Restored %s.
                 - Tasks that were completed after that time will run again.
@@ -141,6 +146,11 @@ public final class BackupCommand {
                         if (awaitUpdate(update)) resumedCount++;
                     }
                 }
+            }
+            if (resumedCount == 0 && !summary.runningQueues().isEmpty()) {
+                throw new IOException("the cluster has none of the backup's "
+                        + summary.runningQueues().size() + " running queues; check that it was restored from "
+                        + file.path);
             }
             System.out.println("Resumed " + resumedCount + " of the backup's " + summary.queueCount() + " queues.");
             return 0;

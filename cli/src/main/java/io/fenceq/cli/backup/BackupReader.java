@@ -6,6 +6,7 @@ import com.google.common.io.ByteStreams;
 import io.fenceq.store.MutationReader;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -32,6 +33,12 @@ final class BackupReader {
     }
 
     private BackupReader() {}
+
+    static Header readHeader(Path file) throws IOException {
+        try (var input = new DataInputStream(Files.newInputStream(file))) {
+            return readHeader(file, input);
+        }
+    }
 
     /** Checks the version and the checksum, without parsing a row. */
     static void verifyChecksum(Path file) throws IOException {
@@ -73,7 +80,10 @@ final class BackupReader {
                 throw new IOException(file + " has backup format version " + version
                         + ", but this release reads only version " + BackupWriter.FORMAT_VERSION);
             }
-            return new Header(Instant.ofEpochMilli(input.readLong()), input.readInt());
+            var header = new Header(Instant.ofEpochMilli(input.readLong()), input.readInt());
+            if (header.shardCount() < 1 || header.shardCount() > ReplicaSet.IDENTITY_SHARD)
+                throw createDamageError(file);
+            return header;
         } catch (EOFException e) {
             throw createDamageError(file);
         }

@@ -2,11 +2,15 @@ package io.fenceq.cli.backup;
 
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.DataLossMarker;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.StoreNodeOptions;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Writes a backup into an empty {@link Store} of any kind, as the owner of all its shards. No broker has that owner's ID,
@@ -28,55 +33,101 @@ public final class BackupRestorer implements BackupReader.Visitor {
     }
 
     private final BlockingWriter writer;
-    private final long epoch;
     private final long owner = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    private final long[] tenureEpochs;
     private final long[] lastSequences;
     private final Mutations.Builder rows = new Mutations.Builder();
     private final List<WriteOperation> finalCommits = new ArrayList<>();
+    private long epoch;
 
-    private BackupRestorer(BlockingWriter writer, int shardCount, long epoch) {
+    private BackupRestorer(BlockingWriter writer) {
         this.writer = writer;
-        this.epoch = epoch;
-        lastSequences = new long[shardCount];
+        tenureEpochs = new long[writer.getLayout().getShardCount()];
+        lastSequences = new long[tenureEpochs.length];
     }
 
-    /** Verifies {@code file} before it writes anything. */
+    /**
+     * Marks the store first, so that brokers do not take it for a new cluster after a failure. Verifies {@code file}
+     * before it writes a row; until then, a failed restore can be repeated.
+     */
     public static BackupSummary restoreBackup(Path file, StoreConnector connector)
             throws IOException, InterruptedException {
+        int shardCount = selectShardCount(file);
+        try (var writer = new BlockingWriter(eventLoop -> connector.connectStore(eventLoop, shardCount))) {
+            var restorer = new BackupRestorer(writer);
+            restorer.markShards();
+            return restorer.restoreFile(file);
+        }
+    }
+
+    private static int selectShardCount(Path file) {
+        try {
+            return BackupReader.readHeader(file).shardCount();
+        } catch (IOException reportedAfterMarking) {
+            return StoreNodeOptions.DEFAULT_SHARD_COUNT;
+        }
+    }
+
+    private void markShards() throws IOException, InterruptedException {
+        List<LeaseRecord> leases = readLeasesOfEmptyStore();
+        List<WriteOperation> acquisitions = new ArrayList<>();
+        List<WriteOperation> markers = new ArrayList<>();
+        for (int shard = 0; shard < leases.size(); shard++) {
+            acquisitions.add(new WriteOperation.AcquireLease(
+                    shard, owner, leases.get(shard).epoch(), OWNER_NAME, 0));
+            tenureEpochs[shard] = leases.get(shard).epoch() + 1;
+            // The store ignores this commit in a shard that already has the marker.
+            markers.add(createCommit(shard, RestoredRows.createStartMarker()));
+        }
+        List<WriteResult> results = applyOperations(acquisitions);
+        for (int shard = 0; shard < leases.size(); shard++) {
+            long lastSequence =
+                    ((WriteResult.Acquired) results.get(shard)).lease().lastSequence();
+            if (lastSequence != leases.get(shard).lastSequence()) throw createConflictError(results.get(shard));
+        }
+        applyOperations(markers);
+    }
+
+    /** Throws, and changes nothing, unless each shard is unused or holds only the marker of an earlier restore. */
+    private List<LeaseRecord> readLeasesOfEmptyStore() throws IOException, InterruptedException {
+        List<WriteOperation> probes = IntStream.range(0, lastSequences.length)
+                .mapToObj(WriteOperation::createLeaseProbe)
+                .toList();
+        List<LeaseRecord> leases = writer.writeOperations(probes).stream()
+                .map(result -> ((WriteResult.Fenced) result).lease())
+                .toList();
+        List<ReadOperation> markerReads = new ArrayList<>();
+        for (int shard = 0; shard < leases.size(); shard++) {
+            LeaseRecord lease = leases.get(shard);
+            if (lease.lastSequence() == 1) {
+                markerReads.add(
+                        new ReadOperation.Get(shard, lease.tenureEpoch(), 1, List.of(RestoredRows.createMarkerKey())));
+            } else if (lease.lastSequence() > 1
+                    || (lease.epoch() > 0 && !lease.ownerName().equals(OWNER_NAME))) {
+                throw createNotEmptyError();
+            }
+        }
+        for (ReadResult result : writer.readOperations(markerReads)) {
+            if (!(result instanceof ReadResult.Values row
+                    && RestoredRows.isStartMarker(row.values().get(0)))) throw createNotEmptyError();
+        }
+        return leases;
+    }
+
+    private BackupSummary restoreFile(Path file) throws IOException, InterruptedException {
         BackupSummary summary = BackupSummary.verifyFile(file);
         if (summary.createdAt().toEpochMilli() > System.currentTimeMillis()) {
             throw new IOException("the backup is of " + summary.createdAt()
                     + ", which is in the future; correct this machine's clock");
         }
-        long epoch = DataLossWriter.deriveEpochAbove(summary.maxEpoch());
-        try (var writer = new BlockingWriter(eventLoop -> connector.connectStore(eventLoop, summary.shardCount()))) {
-            new BackupRestorer(writer, summary.shardCount(), epoch).restoreFile(file);
+        if (summary.shardCount() != lastSequences.length) {
+            throw new IOException("the backup has " + summary.shardCount() + " shards, but the store has "
+                    + lastSequences.length + "; restore into a new store");
         }
-        return summary;
-    }
-
-    private void restoreFile(Path file) throws IOException, InterruptedException {
-        if (writer.getLayout().getShardCount() != lastSequences.length) {
-            throw new IOException("the backup has " + lastSequences.length + " shards, but the store has "
-                    + writer.getLayout().getShardCount());
-        }
-        // A store that is in use stays unchanged.
-        List<WriteOperation> probes = new ArrayList<>();
-        List<WriteOperation> acquisitions = new ArrayList<>();
-        for (int shard = 0; shard < lastSequences.length; shard++) {
-            probes.add(WriteOperation.createLeaseProbe(shard));
-            acquisitions.add(new WriteOperation.AcquireLease(shard, owner, 0, OWNER_NAME, 0));
-            acquisitions.add(createCommit(shard, RestoredRows.createStartMarker()));
-        }
-        for (WriteResult result : writer.writeOperations(probes)) {
-            if (!(result instanceof WriteResult.Fenced fenced && fenced.lease().epoch() == 0)) {
-                throw new IOException(
-                        "the store is not empty; restore into a new store that no broker has connected to");
-            }
-        }
-        applyOperations(acquisitions);
+        epoch = DataLossWriter.deriveEpochAbove(summary.maxEpoch());
         BackupReader.readFile(file, this);
         applyOperations(finalCommits);
+        return summary;
     }
 
     @Override
@@ -101,15 +152,25 @@ public final class BackupRestorer implements BackupReader.Visitor {
     }
 
     private WriteOperation createCommit(int shard, Mutations mutations) {
-        return new WriteOperation.Commit(shard, owner, 1, ++lastSequences[shard], 0, mutations);
+        return new WriteOperation.Commit(shard, owner, tenureEpochs[shard], ++lastSequences[shard], 0, mutations);
     }
 
-    private void applyOperations(List<WriteOperation> operations) throws IOException, InterruptedException {
-        for (WriteResult result : writer.writeOperations(operations)) {
-            if (!(result instanceof WriteResult.Acquired || result instanceof WriteResult.Committed)) {
-                throw new IOException("a broker or another restore has used the store (" + result
-                        + "); stop it, and restore into a new store");
-            }
+    private List<WriteResult> applyOperations(List<WriteOperation> operations)
+            throws IOException, InterruptedException {
+        List<WriteResult> results = writer.writeOperations(operations);
+        for (WriteResult result : results) {
+            if (!(result instanceof WriteResult.Acquired || result instanceof WriteResult.Committed))
+                throw createConflictError(result);
         }
+        return results;
+    }
+
+    private static IOException createNotEmptyError() {
+        return new IOException("the store is not empty; restore into a new store that no broker has connected to");
+    }
+
+    private static IOException createConflictError(WriteResult result) {
+        return new IOException("a broker or another restore has used the store (" + result
+                + "); stop it, and restore into a new store");
     }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
@@ -12,15 +14,19 @@ import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Writes to a {@link Store} from a command's own thread, and repeats each write until its result is definite. */
+/** Calls a {@link Store} from a command's own thread, and repeats each request until its result is definite. */
 public final class BlockingWriter implements AutoCloseable {
     private static final long TIMEOUT_SECONDS = 60;
     private static final long RETRY_INTERVAL_MILLIS = 100;
@@ -62,19 +68,38 @@ public final class BlockingWriter implements AutoCloseable {
         return expectedClass.cast(result);
     }
 
-    /** Returns definite results, in no particular order. Repeating an operation is safe. */
+    /** Returns one definite result per operation. Repeating an operation is safe. */
     List<WriteResult> writeOperations(List<WriteOperation> operations) throws IOException, InterruptedException {
-        Map<Integer, List<WriteOperation>> operationsByGroup = operations.stream()
-                .collect(Collectors.groupingBy(operation -> store.getLayout().getGroup(operation.shard())));
-        List<WriteResult> results = new ArrayList<>();
-        for (Map.Entry<Integer, List<WriteOperation>> group : operationsByGroup.entrySet()) {
+        return sendOperations(operations, WriteOperation::shard, store::write, WriteResult.UNKNOWN);
+    }
+
+    /** Returns one definite result per operation. */
+    List<ReadResult> readOperations(List<ReadOperation> operations) throws IOException, InterruptedException {
+        return sendOperations(operations, ReadOperation::shard, store::read, ReadResult.UNAVAILABLE);
+    }
+
+    private interface StoreMethod<O, R> {
+        void sendRequest(int group, List<O> operations, Consumer<List<R>> callback);
+    }
+
+    private <O, R> List<R> sendOperations(
+            List<O> operations, ToIntFunction<O> getShard, StoreMethod<O, R> method, R indefiniteResult)
+            throws IOException, InterruptedException {
+        Map<Integer, List<Integer>> indexesByGroup = IntStream.range(0, operations.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> getLayout().getGroup(getShard.applyAsInt(operations.get(index)))));
+        List<R> results = new ArrayList<>(Collections.nCopies(operations.size(), indefiniteResult));
+        for (Map.Entry<Integer, List<Integer>> group : indexesByGroup.entrySet()) {
+            List<Integer> indexes = group.getValue();
+            List<O> request = indexes.stream().map(operations::get).toList();
             long deadlineNanos = System.nanoTime() + SECONDS.toNanos(TIMEOUT_SECONDS);
             while (true) {
-                CompletableFuture<List<WriteResult>> attempt = new CompletableFuture<>();
-                eventLoop.execute(() -> store.write(group.getKey(), group.getValue(), attempt::complete));
-                List<WriteResult> groupResults = awaitResult(attempt);
-                if (!groupResults.contains(WriteResult.UNKNOWN)) {
-                    results.addAll(groupResults);
+                CompletableFuture<List<R>> attempt = new CompletableFuture<>();
+                eventLoop.execute(() -> method.sendRequest(group.getKey(), request, attempt::complete));
+                List<R> groupResults = awaitResult(attempt);
+                if (!groupResults.contains(indefiniteResult)) {
+                    for (int i = 0; i < indexes.size(); i++) results.set(indexes.get(i), groupResults.get(i));
                     break;
                 }
                 if (System.nanoTime() - deadlineNanos > 0) throw createTimeoutError();

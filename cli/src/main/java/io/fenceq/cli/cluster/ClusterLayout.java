@@ -1,6 +1,7 @@
 package io.fenceq.cli.cluster;
 
 import io.fenceq.cli.cluster.files.ClusterNode;
+import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.transport.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,10 @@ public final class ClusterLayout {
 
     /** Returns the nodes, without process IDs, or throws if one of their ports is in use. */
     public static List<ClusterNode> planNodes(ClusterOptions options) throws IOException {
+        return planNodes(options, StoreNodeOptions.DEFAULT_SHARD_COUNT);
+    }
+
+    static List<ClusterNode> planNodes(ClusterOptions options, int shardCount) throws IOException {
         int basePort = selectBasePort(options);
         int firstStorePort = basePort + options.brokerCount();
         int firstPeerPort = firstStorePort + options.storeCount();
@@ -59,6 +64,7 @@ public final class ClusterLayout {
             List<String> command = createCommand(storeJava, directory, ClusterNode.STORE_ROLE, name);
             command.add("--data-dir=" + storeDirectory);
             command.add("--nodes=" + storeNodes);
+            command.add("--shards=" + shardCount);
             addTimeoutOptions(command, options);
             nodes.add(new ClusterNode(
                     name,

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.cli.node.PidFile;
+import io.fenceq.store.raft.StoreNodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,6 +62,15 @@ public final class ExistingCluster {
             throw new IOException("the store directories in " + directory + " are empty; restore them, or delete "
                     + ClusterFile.getPath(directory) + " to create a new cluster");
         }
+    }
+
+    /** {@code existing} must have store nodes. The commands that earlier releases saved have no --shards. */
+    static int getShardCount(ClusterFile existing) {
+        return existing.findNodes(ClusterNode.STORE_ROLE)
+                .get(0)
+                .findOptionIfPresent("--shards")
+                .map(Integer::parseInt)
+                .orElse(StoreNodeOptions.DEFAULT_SHARD_COUNT);
     }
 
     private static boolean hasStoreData(ClusterFile cluster, Path dataDirectory) {

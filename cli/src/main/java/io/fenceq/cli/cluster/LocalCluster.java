@@ -13,7 +13,9 @@ import io.fenceq.cli.connection.StoreLocation;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.client.ClientSecurity;
 import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.transport.DurableFiles;
 import io.fenceq.transport.TransportSecurity;
 import java.io.File;
 import java.io.IOException;
@@ -79,13 +81,22 @@ public final class LocalCluster implements AutoCloseable {
         Path dataDirectory = options.dataDirectory();
         Optional<ClusterFile> existing = ClusterFile.readFrom(dataDirectory);
         if (existing.isPresent()) ExistingCluster.checkRestart(existing.get(), options);
-        List<ClusterNode> nodes =
-                ClusterLayout.planNodes(options).stream().map(configureNode).toList();
+        if (backupFile == null) RestoreMarker.checkFileIsAbsent(dataDirectory);
         try {
-            Files.createDirectories(dataDirectory);
+            DurableFiles.createDirectories(dataDirectory);
         } catch (IOException e) {
             throw new IOException("cannot create the data directory: " + Failures.describeFailure(e), e);
         }
+        boolean isInitialized = existing.map(ClusterFile::isInitialized).orElse(false);
+        int shardCount =
+                isInitialized ? ExistingCluster.getShardCount(existing.get()) : StoreNodeOptions.DEFAULT_SHARD_COUNT;
+        if (backupFile != null && !isInitialized && options.databaseUrl() == null) {
+            RestoreMarker.createFile(dataDirectory);
+            shardCount = BackupCommand.readShardCount(backupFile);
+        }
+        List<ClusterNode> nodes = ClusterLayout.planNodes(options, shardCount).stream()
+                .map(configureNode)
+                .toList();
 
         boolean isSecure = LocalSecurity.isSecure(nodes);
         checkArgument(
@@ -95,8 +106,7 @@ public final class LocalCluster implements AutoCloseable {
                 "the cluster in %s uses TLS and tokens, so it requires --secure",
                 dataDirectory);
         if (isSecure) LocalSecurity.createFiles(dataDirectory, nodes);
-        LocalCluster cluster = new LocalCluster(
-                dataDirectory, existing.map(ClusterFile::isInitialized).orElse(false), isSecure);
+        LocalCluster cluster = new LocalCluster(dataDirectory, isInitialized, isSecure);
         Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
         try {
             List<ClusterNode> delayedBrokers = new ArrayList<>();
@@ -234,6 +244,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException, InterruptedException {
         StoreLocation location = StoreLocation.parse(brokers.get(0).findOption("--store"), WriteTimeouts.NONE);
         BackupCommand.restoreBackup(backupFile, location, transportSecurity);
+        RestoreMarker.deleteFile(dataDirectory);
         for (ClusterNode broker : brokers) launchNode(broker);
         writeClusterFile();
     }

@@ -37,15 +37,16 @@ public record StoreLocation(
     }
 
     public CompletableFuture<Store> connect(EventLoop eventLoop, TransportSecurity security, String clientName) {
-        return connect(eventLoop, security, clientName, StoreNodeOptions.DEFAULT_SHARD_COUNT);
+        return database != null
+                ? PostgresStore.connect(eventLoop, database, StoreNodeOptions.DEFAULT_SHARD_COUNT, timeouts)
+                : RaftStoreClient.connect(eventLoop, security, nodeAddresses, clientName);
     }
 
-    /** {@code shardCount} applies only to a database that holds no cluster yet. */
-    public CompletableFuture<Store> connect(
-            EventLoop eventLoop, TransportSecurity security, String clientName, int shardCount) {
+    /** Changes no existing cluster. {@code shardCount} applies only to a database that holds no cluster yet. */
+    public CompletableFuture<Store> connectForRestore(EventLoop eventLoop, TransportSecurity security, int shardCount) {
         return database != null
-                ? PostgresStore.connect(eventLoop, database, shardCount, timeouts)
-                : RaftStoreClient.connect(eventLoop, security, nodeAddresses, clientName);
+                ? PostgresStore.connectForRestore(eventLoop, database, shardCount)
+                : RaftStoreClient.connect(eventLoop, security, nodeAddresses, "restore");
     }
 
     public StoreExporter openExporter(TransportSecurity security) throws IOException, InterruptedException {

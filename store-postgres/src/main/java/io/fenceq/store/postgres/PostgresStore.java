@@ -55,11 +55,33 @@ public final class PostgresStore implements Store {
      */
     public static CompletableFuture<Store> connect(
             ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount, WriteTimeouts timeouts) {
+        return connect(storeThread, url, timeouts, connection -> {
+            Schema.migrate(connection, shardCount);
+            Schema.warnOfAsynchronousStandbys(connection);
+        });
+    }
+
+    /** Like {@link #connect}, but refuses the schema of an earlier release, whose brokers may still be running. */
+    public static CompletableFuture<Store> connectForRestore(
+            ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount) {
+        return connect(
+                storeThread, url, WriteTimeouts.NONE, connection -> Schema.createIfAbsent(connection, shardCount));
+    }
+
+    private interface SchemaInitializer {
+        void initializeSchema(Connection connection) throws SQLException;
+    }
+
+    private static CompletableFuture<Store> connect(
+            ScheduledExecutorService storeThread,
+            DatabaseUrl url,
+            WriteTimeouts timeouts,
+            SchemaInitializer initializer) {
         CompletableFuture<Store> result = new CompletableFuture<>();
         Thread connector = new Thread(
                 () -> {
                     try {
-                        Store store = new PostgresStore(storeThread, url, waitForDatabase(url, shardCount), timeouts);
+                        Store store = new PostgresStore(storeThread, url, waitForDatabase(url, initializer), timeouts);
                         if (!result.complete(store)) store.close();
                     } catch (IOException | InterruptedException | RuntimeException e) {
                         result.completeExceptionally(e);
@@ -72,13 +94,12 @@ public final class PostgresStore implements Store {
         return result;
     }
 
-    private static StoreLayout waitForDatabase(DatabaseUrl url, int shardCount)
+    private static StoreLayout waitForDatabase(DatabaseUrl url, SchemaInitializer initializer)
             throws IOException, InterruptedException {
         String loggedFailure = null;
         while (true) {
             try (Connection connection = url.openConnection()) {
-                Schema.migrate(connection, shardCount);
-                Schema.warnOfAsynchronousStandbys(connection);
+                initializer.initializeSchema(connection);
                 return Schema.checkDatabase(connection);
             } catch (SQLException e) {
                 String state = String.valueOf(e.getSQLState());

@@ -38,11 +38,11 @@ final class Schema {
             if (queryLong(statement, "SELECT count(to_regnamespace('fenceq'))") == 0) {
                 statement.execute("CREATE SCHEMA fenceq");
             }
-            if (queryLong(statement, "SELECT count(to_regclass('fenceq.migrations'))") == 0) {
+            long storedVersion = readVersion(statement);
+            if (storedVersion == 0) {
                 statement.execute("CREATE TABLE fenceq.migrations"
                         + " (version int PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now())");
             }
-            long storedVersion = readVersion(statement);
             for (long version = storedVersion + 1; version <= VERSION; version++) {
                 LOG.info("Migrating the schema to version {}", version);
                 statement.execute(readMigration(version));
@@ -54,13 +54,26 @@ final class Schema {
         connection.setAutoCommit(true);
     }
 
+    /** Creates a cluster in a database that has none, and refuses one that would need a migration. */
+    static void createIfAbsent(Connection connection, int shardCount) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            long version = readVersion(statement);
+            if (version == 0) {
+                migrate(connection, shardCount);
+            } else if (version < VERSION) {
+                throw createRefusal("the store is not empty: it holds a cluster of an earlier release");
+            }
+        }
+    }
+
     /** Returns the cluster's layout, or throws if this version of fenceq cannot use the database safely. */
     static StoreLayout checkDatabase(Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             long version = readVersion(statement);
+            if (version == 0) throw createRefusal("the database holds no cluster");
             if (version != VERSION) {
                 throw createRefusal("the schema has version " + version + ", but this version of fenceq supports only "
-                        + VERSION + "; upgrade fenceq");
+                        + VERSION + (version > VERSION ? "; upgrade fenceq" : "; use the release of its brokers"));
             }
             // The server's default is overridden rather than refused, because it is a setting of each session.
             statement.execute("SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit')"
@@ -108,6 +121,7 @@ final class Schema {
     }
 
     private static long readVersion(Statement statement) throws SQLException {
+        if (queryLong(statement, "SELECT count(to_regclass('fenceq.migrations'))") == 0) return 0;
         return queryLong(statement, "SELECT coalesce(max(version), 0) FROM fenceq.migrations");
     }
 

@@ -3,6 +3,7 @@ package io.fenceq.cli.cluster.files;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,14 @@ public record ClusterNode(
 
     /** Returns the value of an option that the command gives as {@code option=value}. */
     public String findOption(String option) {
+        return findOptionIfPresent(option).orElseThrow();
+    }
+
+    public Optional<String> findOptionIfPresent(String option) {
         return command.stream()
                 .filter(argument -> argument.startsWith(option + "="))
                 .findFirst()
-                .orElseThrow()
-                .substring(option.length() + 1);
+                .map(argument -> argument.substring(option.length() + 1));
     }
 
     /** Adds or replaces an option of the fenceq command. */

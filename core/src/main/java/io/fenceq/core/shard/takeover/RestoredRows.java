@@ -22,6 +22,16 @@ public final class RestoredRows {
         return createFormatRow(UNFINISHED_FORMAT_VERSION);
     }
 
+    public static byte[] createMarkerKey() {
+        return RowKeys.forTable(RowKeys.FORMAT);
+    }
+
+    /** {@code value} is that of {@link #createMarkerKey}, or null if the row is absent. */
+    public static boolean isStartMarker(byte @Nullable [] value) {
+        return value != null
+                && RowValues.parseValue(FormatRecord.parser(), value).getVersion() == UNFINISHED_FORMAT_VERSION;
+    }
+
     /** Returns the last commit of each shard, which follows the rows of all shards. */
     public static Mutations createEndMarker() {
         return createFormatRow(RowKeys.FORMAT_VERSION);
@@ -58,7 +68,7 @@ public final class RestoredRows {
     private static Mutations createFormatRow(int version) {
         Mutations.Builder mutations = new Mutations.Builder();
         byte[] format = FormatRecord.newBuilder().setVersion(version).build().toByteArray();
-        mutations.put(RowKeys.forTable(RowKeys.FORMAT), format, Mutations.NEVER_EXPIRES);
+        mutations.put(createMarkerKey(), format, Mutations.NEVER_EXPIRES);
         return mutations.build();
     }
 }

@@ -22,15 +22,18 @@ import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Member;
 import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.memory.InMemoryCluster;
 import io.fenceq.store.memory.InMemoryState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,6 +74,7 @@ final class SingleBroker implements Clock {
     private BrokerCore core;
     private Principal principal = Principal.ANONYMOUS;
     private boolean isSpaceLow;
+    private boolean areReadsFailing;
     private long nowNanos;
     private long wallOffsetMillis;
 
@@ -125,10 +129,20 @@ final class SingleBroker implements Clock {
         this.isSpaceLow = isSpaceLow;
     }
 
+    void setReadsFailing(boolean areReadsFailing) {
+        this.areReadsFailing = areReadsFailing;
+    }
+
     /** Replaces the broker as a crash would. */
     void restart() {
         store.close();
         start();
+    }
+
+    /** Frees memory in a long test. No snapshot can be restored afterwards. */
+    void discardRecordedOperations() {
+        reads.clear();
+        writes.clear();
     }
 
     /** Returns the writes so far, which {@link #restoreShards} replays. */
@@ -256,6 +270,13 @@ final class SingleBroker implements Clock {
         Store connection = cluster.connect(storeCallbacks::add);
         store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
             if (method.getName().equals("isSpaceLow")) return isSpaceLow;
+            if (method.getName().equals("read") && areReadsFailing) {
+                @SuppressWarnings("unchecked")
+                var callback = (Consumer<List<ReadResult>>) arguments[2];
+                int readCount = ((List<?>) arguments[1]).size();
+                storeCallbacks.add(() -> callback.accept(Collections.nCopies(readCount, ReadResult.UNAVAILABLE)));
+                return null;
+            }
             if (method.getName().equals("read"))
                 ((List<?>) arguments[1]).forEach(read -> reads.add((ReadOperation) read));
             if (method.getName().equals("write"))

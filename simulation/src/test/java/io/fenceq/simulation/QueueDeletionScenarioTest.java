@@ -74,8 +74,13 @@ class QueueDeletionScenarioTest {
         assertTrue(twoShards
                 .call(broker, Request.newBuilder().setRepairTask(cancellation))
                 .hasRepairTask());
+        // Only a group that is older than the deletion can repeat the deleted queue's task IDs.
+        Request.Builder creation = Request.newBuilder();
+        creation.getCreateQueueBuilder().setQueue("other").setOrderingGroup("other");
+        assertTrue(twoShards.call(broker, creation).hasCreateQueue());
         assertTrue(twoShards.call(broker, deletion).hasDeleteQueue());
-        twoShards.createQueue(broker, 1);
+        creation.getCreateQueueBuilder().setQueue(QUEUE);
+        assertTrue(twoShards.call(broker, creation).hasCreateQueue());
 
         assertEquals(firstTaskId, twoShards.enqueueTask("account", "refund").getTaskId());
         twoShards.scheduler.runFor(SECOND);

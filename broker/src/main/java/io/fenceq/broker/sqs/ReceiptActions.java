@@ -79,7 +79,9 @@ final class ReceiptActions {
                 : call.submitRequest(Request.newBuilder()
                         .setExtendLease(ExtendLeaseRequest.newBuilder()
                                 .setReceipt(receipt)
-                                .setLeaseMillis(seconds * 1000L)));
+                                .setLeaseMillis(seconds * 1000L)
+                                .setAllowShortening(true)
+                                .setRequestId(call.getInvocationId())));
         return change.thenApply(response -> {
             checkResponse(response);
             return new EntryResult(entry.id());

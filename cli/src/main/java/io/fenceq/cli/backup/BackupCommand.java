@@ -7,6 +7,7 @@ import io.fenceq.cli.connection.StoreLocation;
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -137,15 +139,10 @@ public final class BackupCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
             BackupSummary summary = BackupSummary.verifyFile(file.path);
-            int resumedCount = 0;
+            int resumedCount;
             try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
-                for (List<String> queues : Lists.partition(summary.runningQueues(), MAX_CONCURRENT_UPDATES)) {
-                    for (var update : queues.stream()
-                            .map(queue -> resumeQueue(client, queue))
-                            .toList()) {
-                        if (awaitUpdate(update)) resumedCount++;
-                    }
-                }
+                updateQueues(summary.pausedQueues(), queue -> confirmPause(client, queue));
+                resumedCount = updateQueues(summary.runningQueues(), queue -> setPaused(client, queue, false));
             }
             if (resumedCount == 0 && !summary.runningQueues().isEmpty()) {
                 throw new IOException("the cluster has none of the backup's "
@@ -156,11 +153,34 @@ public final class BackupCommand {
             return 0;
         }
 
-        private static CompletableFuture<Response> resumeQueue(FenceqClient client, String queue) {
+        /** Returns the number of {@code queues} that exist. */
+        private static int updateQueues(List<String> queues, Function<String, CompletableFuture<Response>> startUpdate)
+                throws IOException, InterruptedException {
+            int updatedCount = 0;
+            for (List<String> page : Lists.partition(queues, MAX_CONCURRENT_UPDATES)) {
+                for (var update : page.stream().map(startUpdate).toList()) {
+                    if (awaitUpdate(update)) updatedCount++;
+                }
+            }
+            return updatedCount;
+        }
+
+        /** Replaces the restore's pause, which defers scheduled tasks, with an ordinary one. */
+        private static CompletableFuture<Response> confirmPause(FenceqClient client, String queue) {
+            return client.callAsync(Request.newBuilder()
+                            .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue))
+                            .build())
+                    .thenCompose(
+                            response -> response.getGetQueue().getSettings().getPaused()
+                                    ? setPaused(client, queue, true)
+                                    : CompletableFuture.completedFuture(response));
+        }
+
+        private static CompletableFuture<Response> setPaused(FenceqClient client, String queue, boolean isPaused) {
             return client.callAsync(Request.newBuilder()
                     .setUpdateQueue(UpdateQueueRequest.newBuilder()
                             .setQueue(queue)
-                            .setSettings(QueueSettings.newBuilder().setPaused(false)))
+                            .setSettings(QueueSettings.newBuilder().setPaused(isPaused)))
                     .build());
         }
 

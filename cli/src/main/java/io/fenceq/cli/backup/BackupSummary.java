@@ -17,7 +17,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param runningQueues the queues that were not paused
  */
 public record BackupSummary(
-        Instant createdAt, int shardCount, long maxEpoch, long rowCount, long queueCount, List<String> runningQueues) {
+        Instant createdAt,
+        int shardCount,
+        long maxEpoch,
+        long rowCount,
+        long queueCount,
+        List<String> runningQueues,
+        List<String> pausedQueues) {
     /** Reads the whole file, and throws unless it is undamaged and this release can restore it. */
     public static BackupSummary verifyFile(Path file) throws IOException, InterruptedException {
         BackupReader.verifyChecksum(file);
@@ -38,12 +44,21 @@ public record BackupSummary(
             }
         });
         List<QueueCopy> queues = catalog.listQueues();
-        List<String> runningQueues = queues.stream()
-                .filter(queue -> !queue.isPaused())
+        return new BackupSummary(
+                header.createdAt(),
+                header.shardCount(),
+                maxEpoch.get(),
+                rowCount.get(),
+                queues.size(),
+                listNames(queues, false),
+                listNames(queues, true));
+    }
+
+    private static List<String> listNames(List<QueueCopy> queues, boolean isPaused) {
+        return queues.stream()
+                .filter(queue -> queue.isPaused() == isPaused)
                 .map(QueueCopy::name)
                 .toList();
-        return new BackupSummary(
-                header.createdAt(), header.shardCount(), maxEpoch.get(), rowCount.get(), queues.size(), runningQueues);
     }
 
     public String formatContent() {

@@ -11,6 +11,9 @@ public final class Context {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;
 
+    /** An owner decides a request within this time of its arrival at the gateway, or never. */
+    public static final long CALL_TIMEOUT_MILLIS = 5_000;
+
     /** The shard that holds the catalog, beside its queue partitions. */
     public static final int CATALOG_SHARD = 0;
 

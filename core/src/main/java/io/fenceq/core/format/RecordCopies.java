@@ -14,7 +14,7 @@ import io.fenceq.protocol.v1.TaskState;
  */
 public final class RecordCopies {
     /** Bounds the memory of an index entry. */
-    private static final int MAX_COPY_BYTES = 384;
+    public static final int MAX_COPY_BYTES = 384;
 
     private RecordCopies() {}
 

@@ -7,6 +7,7 @@ import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.gateway.dispatch.SessionStream;
 import io.fenceq.core.gateway.dispatch.StreamSession;
+import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.CallerStatus;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
@@ -41,6 +42,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     private final Gateway gateway;
     private final Principal principal;
     private final CallerStatus callerStatus = new CallerStatus();
+    private final StreamDelay delay = new StreamDelay();
     private final RefusalPacer refusalPacer = new RefusalPacer(this::sendResponse);
     private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
     private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
@@ -98,6 +100,8 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         if (frame.getRequestsRouteHints() && producerHints == null) {
             producerHints = new ProducerHints(this, principal, gateway);
         }
+        callerStatus.transitMillis =
+                delay.recordFrame(frame.getWorkerTimeMillis(), gateway.pools.context.getNanos() / MILLISECOND);
         for (Request request : frame.getRequestsList()) submit(request);
         if (session != null) {
             session.recordFrame(frame.getWorkerTimeMillis());
@@ -188,8 +192,11 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         long id = request.getId();
         if (!request.hasLeaseTasks()) {
             pendingRequestCount++;
+            boolean isLate = callerStatus.transitMillis > Call.TIMEOUT_NANOS / MILLISECOND;
             gateway.submit(principal, request, callerStatus, response -> {
                 pendingRequestCount--;
+                // If the client's clock has stood still, all further frames of this stream look late.
+                if (isLate && hasUnavailableResult(response)) sendGoAway();
                 if (producerHints != null) producerHints.recordResponse(request, response);
                 refusalPacer.sendResponse(request, response, gateway.pools.context.getNanos());
             });
@@ -202,6 +209,12 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
             sendResponse(id, response);
         });
         cancellationsByPollId.replace(pollId, cancellation);
+    }
+
+    private static boolean hasUnavailableResult(Response response) {
+        return response.getProblem().getCode() == ErrorCode.UNAVAILABLE
+                || response.getEnqueueTasks().getResultsList().stream()
+                        .anyMatch(result -> result.getProblem().getCode() == ErrorCode.UNAVAILABLE);
     }
 
     private void sendResponse(long id, Response response) {

@@ -168,6 +168,8 @@ public final class Gateway implements Role {
         nextCallId += Math.max(1, Enqueues.countTasks(request));
         call.caller = caller;
         call.isOverShare = isOverShare;
+        if (Enqueues.countTasks(request) > 0)
+            call.transitMillis = Math.max(caller.transitMillis, pools.router.pauses.getPauseMillis());
         startCall(call, Changes.addRequestId(request, context.random));
         return caller::markDisconnected;
     }

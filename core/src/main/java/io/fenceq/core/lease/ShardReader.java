@@ -1,5 +1,7 @@
 package io.fenceq.core.lease;
 
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a tenure's shard. A read sees at least every commit that was confirmed when it was issued, and is retried until
- * it succeeds. Its callback runs once, or never if the tenure is fenced or the reader closed.
+ * it succeeds. Its callback runs once, or never if it is cancelled, the tenure fenced or the reader closed.
  */
 public final class ShardReader extends RequestPipeline.Source<ReadOperation, ReadResult> {
     private static final int MAX_BYTES_PER_SCAN = 1 << 20;
@@ -45,17 +47,23 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         this.archiveReader = archiveReader;
     }
 
-    /** Reads one row, in one operation with the other keys that are requested before the next store request. */
-    public void readRow(byte[] key, int expectedBytes, ValueCallback callback) {
+    /**
+     * Reads one row, in one operation with the other keys that are requested before the next store request.
+     *
+     * @return the action that cancels the read
+     */
+    @CanIgnoreReturnValue
+    public Runnable readRow(byte[] key, int expectedBytes, ValueCallback callback) {
         KeyRead read = openKeyRead;
         if (read == null || read.expectedBytes >= MAX_BYTES_PER_KEY_READ) {
             read = new KeyRead();
             openKeyRead = read;
             enqueue(read);
         }
-        read.keys.add(key);
-        read.callbacks.add(callback);
+        var row = new RowRead(key, callback);
+        read.rows.add(row);
         read.expectedBytes += Math.max(MIN_ROW_BYTES, expectedBytes);
+        return () -> row.callback = null;
     }
 
     public void scanRows(byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
@@ -96,7 +104,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         openKeyRead = null;
         while (!isClosed && !unsent.isEmpty()) {
             Read read = unsent.remove();
-            if (read.isAnswered) continue;
+            if (read.isAnswered || read.isCancelled()) continue;
             request.add(
                     read.createOperation(tenure.getShard(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
                     read.expectedBytes,
@@ -120,6 +128,10 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
 
         abstract void deliverResult(ReadResult result);
 
+        boolean isCancelled() {
+            return false;
+        }
+
         @Override
         public void onResult(ReadResult result) {
             if (result instanceof ReadResult.Fenced) {
@@ -136,20 +148,41 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         }
     }
 
+    private static final class RowRead {
+        final byte[] key;
+
+        /** Null once the read is cancelled. */
+        @Nullable
+        ValueCallback callback;
+
+        RowRead(byte[] key, ValueCallback callback) {
+            this.key = key;
+            this.callback = callback;
+        }
+    }
+
     private final class KeyRead extends Read {
-        final List<byte[]> keys = new ArrayList<>();
-        final List<ValueCallback> callbacks = new ArrayList<>();
+        final List<RowRead> rows = new ArrayList<>();
+
+        @Override
+        boolean isCancelled() {
+            return Iterables.all(rows, row -> row.callback == null);
+        }
 
         @Override
         ReadOperation createOperation(int shard, long tenureEpoch, long minSequence) {
+            List<byte[]> keys = new ArrayList<>(rows.size());
+            for (RowRead row : rows) keys.add(row.key);
             return new ReadOperation.Get(shard, tenureEpoch, minSequence, keys);
         }
 
         @Override
         void deliverResult(ReadResult result) {
             var values = ((ReadResult.Values) result).values();
-            for (int i = 0; i < callbacks.size() && !isClosed; i++)
-                callbacks.get(i).onValue(values.get(i));
+            for (int i = 0; i < rows.size() && !isClosed; i++) {
+                ValueCallback callback = rows.get(i).callback;
+                if (callback != null) callback.onValue(values.get(i));
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteOperation.Commit;
 import io.fenceq.store.WriteResult;
@@ -24,6 +25,12 @@ import java.util.List;
  * still in flight. A tenure ends when another owner fences it, and never resumes.
  */
 public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteResult> {
+    /** Leaves room for the commits that precede it in its request. */
+    private static final int MAX_COMMIT_BYTES = Store.MAX_REQUEST_BYTES - (1 << 20);
+
+    /** The limit on the rows of one atomic change. It leaves room for the changes that precede it in its commit. */
+    public static final int MAX_CHANGE_BYTES = MAX_COMMIT_BYTES - (4 << 20);
+
     private static final int ID_OFFSET_BITS = 20;
     private static final int COMMIT_OVERHEAD_BYTES = 48;
 
@@ -31,6 +38,9 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     public interface Listener {
         /** Writes every row change since the last call. */
         void encodeChanges(Mutations.Builder mutations);
+
+        /** Returns by how much the encoding of the changed rows has grown since the last call. */
+        int countAddedBytes();
 
         /** Called once, before the unconfirmed callbacks are abandoned. */
         void onFenced();
@@ -144,6 +154,13 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         return epoch << ID_OFFSET_BITS | nextIdOffset++;
     }
 
+    /** Makes all further IDs exceed {@code taskId}, which another shard may have allocated. */
+    public void skipTaskIds(long taskId) {
+        if (taskId < getTaskIdLimit()) return;
+        epoch = taskId >> ID_OFFSET_BITS;
+        advanceEpoch();
+    }
+
     /** Returns an ID above all that this or an earlier tenure has allocated. */
     public long getTaskIdLimit() {
         return (epoch << ID_OFFSET_BITS) + nextIdOffset;
@@ -179,6 +196,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     /** Bounds the size of a commit. The caller is between two atomic changes. */
     public void sealBatchIfFull() {
+        open.estimatedBytes += listener.countAddedBytes();
         if (open.estimatedBytes >= context.options.maxBatchBytes()) sealBatch();
     }
 
@@ -187,6 +205,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         while (!isFenced && (!unsent.isEmpty() || open.isNeeded)) {
             if (request.isFull()) return true;
             if (unsent.isEmpty()) sealBatch();
+            if (unsent.element().mutations.getByteCount() > MAX_COMMIT_BYTES) {
+                // The store would refuse every copy. The next tenure starts from the committed state.
+                fence();
+                return false;
+            }
             Batch batch = unsent.remove();
             batch.wasSent = true;
             sent.add(batch);

@@ -1,5 +1,6 @@
 package io.fenceq.core.owner;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.FrameWriter;
@@ -56,7 +57,9 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
     }
 
     OwnerFrame.Builder append(int bytes) {
-        return writer.append(bytes).setViewVersion(owner.membership.getView().version());
+        return writer.append(bytes)
+                .setViewVersion(owner.membership.getView().version())
+                .setOwnerTimeMillis(owner.context.getNanos() / MILLISECOND);
     }
 
     List<Long> getUnreachablePeers() {

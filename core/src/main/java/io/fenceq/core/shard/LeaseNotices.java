@@ -12,6 +12,8 @@ public final class LeaseNotices {
     public static void sendNotice(Shard shard, TaskRow task) {
         // A lost commit may have superseded the attempt, so its worker gets no new receipt.
         if (shard.dataLoss.countLostAttempts(task.record) > 0) return;
+        if (task.pendingNoticeAttempt == task.record.attempt) return;
+        task.pendingNoticeAttempt = task.record.attempt;
         QueuePartition partition = shard.getPartition(task);
         SessionNotice notice = SessionNotice.newBuilder()
                 .setSessionId(task.record.sessionId)
@@ -25,6 +27,9 @@ public final class LeaseNotices {
                         .setAttempt(task.record.attempt)
                         .setReceipt(task.formatReceipt()))
                 .build();
-        shard.tenure.afterCommit(() -> shard.listener.onLeaseNotice(partition, notice));
+        shard.tenure.afterCommit(() -> {
+            task.pendingNoticeAttempt = 0;
+            shard.listener.onLeaseNotice(partition, notice);
+        });
     }
 }

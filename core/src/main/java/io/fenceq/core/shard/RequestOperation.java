@@ -1,5 +1,7 @@
 package io.fenceq.core.shard;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
+
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.LazyQueue;
@@ -105,6 +107,11 @@ public abstract class RequestOperation extends TimedOperation {
             }
         }
         return null;
+    }
+
+    @Override
+    protected final boolean isPastDeadline() {
+        return request.hasDeadlineMillis() && shard.context.getNanos() / MILLISECOND > request.getDeadlineMillis();
     }
 
     @Override

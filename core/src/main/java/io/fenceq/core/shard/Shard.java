@@ -190,6 +190,11 @@ public final class Shard {
         }
 
         @Override
+        public int countAddedBytes() {
+            return storage.rows.countAddedBytes();
+        }
+
+        @Override
         public void onFenced() {
             close();
             listener.onFenced(Shard.this);

@@ -135,6 +135,11 @@ final class DurableEnqueue implements Invariant {
                 !hasOtherPayload(requireNonNull(task), enqueue),
                 "an enqueue with another payload was confirmed as %s",
                 task);
+        checkInvariant(
+                response.getTaskId() <= task.getFirstTaskId() || response.getTaskId() == 0,
+                "%s was confirmed with taskId=%s, which is not its first",
+                task,
+                response.getTaskId());
         checkInvariant(response.getDuplicate() || tasksReportedAsNew.add(task), "%s was reported as new twice", task);
         task.isConfirmed = true;
     }

@@ -58,6 +58,13 @@ final class FencedAttempts implements Invariant {
                     "%s has failureCount=%s",
                     task,
                     task.record.getFailureCount());
+            checkInvariant(
+                    before.getState() != TaskState.LEASED
+                            || task.record.getState() != TaskState.LEASED
+                            || change.hasNewAttempt()
+                            || task.record.getDeadlineMillis() >= before.getDeadlineMillis(),
+                    "the lease of %s was shortened",
+                    task);
             if (task.record.getContinuationsCount() > before.getContinuationsCount()) {
                 var report = new Report(
                         getAttemptId(task.shard, before),
@@ -177,9 +184,17 @@ final class FencedAttempts implements Invariant {
             checkInvariant(report.hasContinued(task), "%s was confirmed, but is not committed: %s", report, task);
             return;
         }
+        // A redrive gives the task a new ID, but no new attempt.
+        boolean repeatsLatestFailure = report.outcome() == TaskRecord.Outcome.FAILED
+                && before.getAttempt() == report.attempt().attempt()
+                && before.getHistoryList().stream()
+                        .anyMatch(event ->
+                                event.getType() == TaskEvent.Type.FAILED && event.getAttempt() == before.getAttempt());
         checkInvariant(
-                getAttemptId(task.shard, before).equals(report.attempt())
-                        && (before.getOutcome() == TaskRecord.Outcome.OPEN || before.getOutcome() == report.outcome()),
+                repeatsLatestFailure
+                        || (getAttemptId(task.shard, before).equals(report.attempt())
+                                && (before.getOutcome() == TaskRecord.Outcome.OPEN
+                                        || before.getOutcome() == report.outcome())),
                 "the stale %s was accepted for %s",
                 report,
                 task);

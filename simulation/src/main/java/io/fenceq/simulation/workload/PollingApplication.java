@@ -57,6 +57,7 @@ final class PollingApplication {
                 case 0 ->
                     request.getExtendLeaseBuilder()
                             .setReceipt(receipt)
+                            .setLeaseMillis(scheduler.drawElement(List.of(100, 1_000, 3_000)))
                             .setReturnTask(scheduler.getRandom().nextBoolean());
                 case 1 -> request.getFailTaskBuilder().setReceipt(receipt).setError("polled");
                 case 2 ->

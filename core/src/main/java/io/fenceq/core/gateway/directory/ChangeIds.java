@@ -20,9 +20,12 @@ public final class ChangeIds {
         return ShardRequest.newBuilder().setRequest(change).setChangeId(digestSubrequest(change, false));
     }
 
-    /** Omits labels: a map has no canonical encoding, and the SQS adapter puts the time of each try into one. */
+    /**
+     * Omits what differs between tries. That includes labels: a map has no canonical encoding, and the SQS adapter puts the
+     * time of each try into one.
+     */
     private static ByteString digestSubrequest(Request change, boolean isLookUp) {
-        Request.Builder content = change.toBuilder().clearId();
+        Request.Builder content = change.toBuilder().clearId().clearTimeoutMillis();
         if (content.hasCreateQueue()) content.getCreateQueueBuilder().clearLabels();
         if (content.hasUpdateQueue()) content.getUpdateQueueBuilder().clearLabels();
         byte[] digest = Hashing.sha256()

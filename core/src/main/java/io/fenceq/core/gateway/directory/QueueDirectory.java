@@ -172,7 +172,13 @@ public final class QueueDirectory {
             } else {
                 // If a partition has a higher version, so has the catalog, which then ignores this request.
                 boolean isEmpty = partitions.stream().allMatch(partition -> isEmpty(partition.getCounts()));
-                var deletion = FinishDeletion.newBuilder().setQueue(queue).setIsEmpty(isEmpty);
+                var deletion = FinishDeletion.newBuilder()
+                        .setQueue(queue)
+                        .setIsEmpty(isEmpty)
+                        .setMaxTaskId(partitions.stream()
+                                .mapToLong(partition -> partition.getPartition().getReadWatermark())
+                                .max()
+                                .orElseThrow());
                 callCatalog(call, queue.getName(), ShardRequest.newBuilder().setFinishDeletion(deletion), onChange);
             }
         });

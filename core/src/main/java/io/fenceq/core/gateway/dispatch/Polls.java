@@ -184,7 +184,7 @@ public final class Polls {
         answer(exchange, createResponse(tasks));
     }
 
-    /** Asks the owners again, which returns only the attempts that are still open, each with a new lease. */
+    /** Asks the owners again, which returns only the leases that are still current, and extends them. */
     private void repeatLeases(Principal principal, List<String> receipts, Consumer<Response> callback) {
         var call = new Call(pools.context, principal, callback);
         Subrequests.<String, Optional<LeasedTask>>runAll(
@@ -197,7 +197,7 @@ public final class Polls {
                         else if (response.hasProblem()) onTask.accept(Optional.empty());
                         else onTask.accept(Optional.of(response.getExtendLease().getTask()));
                     });
-                    taskRequests.routeByReceipt(
+                    taskRequests.repeatLease(
                             part, Request.newBuilder().setExtendLease(claim).build());
                 },
                 tasks -> call.reply(pools.outputThrottle.replaceIfTooLarge(

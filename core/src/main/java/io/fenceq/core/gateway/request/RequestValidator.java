@@ -117,6 +117,7 @@ public final class RequestValidator {
             case EXTEND_LEASE -> {
                 var extension = request.getExtendLease();
                 checkReceipt(extension.getReceipt());
+                checkLength("requestId", extension.getRequestId(), MAX_KEY_BYTES);
                 if (extension.hasLeaseMillis()) checkLease(extension.getLeaseMillis());
             }
             case FAIL_TASK -> {

@@ -86,6 +86,14 @@ public final class TaskRequests {
         else sendReceipt(call, request);
     }
 
+    /** Sends an extension that is rejected if its lease has expired. */
+    public void repeatLease(Call call, Request extension) {
+        router.send(
+                call,
+                createReceiptRequest(call, extension).setRequiresCurrentLease(true),
+                response -> call.reply(response.getResponse()));
+    }
+
     private void sendReceipt(Call call, Request request) {
         router.send(call, createReceiptRequest(call, request), response -> call.reply(response.getResponse()));
     }

@@ -1,7 +1,5 @@
 package io.fenceq.core.gateway.routing;
 
-import static io.fenceq.core.common.Context.SECOND;
-
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.protocol.Problems;
@@ -12,7 +10,7 @@ import java.util.function.Consumer;
 
 /** One request at the gateway, over all its subrequests and retries. It is answered once. */
 public final class Call {
-    public static final long TIMEOUT_NANOS = 5 * SECOND;
+    public static final long TIMEOUT_NANOS = Context.CALL_TIMEOUT_MILLIS * Context.MILLISECOND;
 
     public final Principal principal;
     public final long deadlineNanos;
@@ -27,6 +25,9 @@ public final class Call {
 
     /** Of an enqueue: its queue exceeds its share of the gateway, and it passes only as a sample. */
     public boolean isOverShare;
+
+    /** See {@code ShardRequest.transit_millis}. */
+    public long transitMillis;
 
     private Consumer<Response> callback;
     private boolean isAnswered;
@@ -52,6 +53,7 @@ public final class Call {
         var part = new Call(principal, deadlineNanos, id, partCallback);
         part.caller = caller;
         part.isOverShare = isOverShare;
+        part.transitMillis = transitMillis;
         return part;
     }
 

@@ -5,6 +5,9 @@ public final class CallerStatus {
     /** For the calls that a gateway makes itself. */
     static final CallerStatus INTERNAL = new CallerStatus();
 
+    /** How long the request that is being submitted is known to have been on its way. */
+    public long transitMillis;
+
     private boolean isDisconnected;
 
     boolean isDisconnected() {

@@ -56,6 +56,11 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     private int silentCheckCount;
     private int idleCheckCount;
     private boolean hasReceivedFrame;
+
+    /** The owner's clock is at least this far ahead of the gateway's, because its frames arrive late. */
+    private long ownerClockOffsetMillis;
+
+    private boolean hasOwnerClock;
     private boolean isClosed;
 
     OwnerLink(Router router, OwnerThread owner, PeerConnector peers) {
@@ -68,11 +73,18 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         writer.append()
                 .setGatewayId(router.membership.getIncarnation() + router.gatewayIndex)
                 .setGatewayIndex(router.gatewayIndex)
-                .setPing(router.failures.hasFailed(incarnation));
+                .setPing(true);
     }
 
     public GatewayFrame.Builder append() {
         return writer.appendUrgent(FrameWriter.SMALL_MESSAGE_BYTES);
+    }
+
+    /** Only an owner's first frame lets the gateway set a deadline, without which these requests could apply twice. */
+    boolean canSend(ShardRequest request) {
+        return hasReceivedFrame
+                || (Enqueues.countTasks(request.getRequest()) == 0
+                        && !request.getRequest().hasRepairTask());
     }
 
     void sendSubrequest(Router.Subrequest subrequest) {
@@ -84,9 +96,9 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             return;
         }
         subrequestsById.put(subrequest.request.getId(), subrequest);
-        ShardRequest request = subrequest.call.isInDoubt
-                ? subrequest.request.toBuilder().setIsInDoubt(true).build()
-                : subrequest.request;
+        ShardRequest.Builder copy = subrequest.request.toBuilder().setIsInDoubt(subrequest.call.isInDoubt);
+        if (hasOwnerClock) copy.setDeadlineMillis(subrequest.call.deadlineNanos / MILLISECOND + ownerClockOffsetMillis);
+        ShardRequest request = copy.build();
         writer.appendUrgent(request.getSerializedSize()).addRequests(request);
     }
 
@@ -94,6 +106,8 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     public void onFrame(OwnerFrame frame) {
         if (!hasReceivedFrame) router.failures.recordFirstFrame(incarnation);
         hasReceivedFrame = true;
+        hasOwnerClock = frame.hasOwnerTimeMillis();
+        ownerClockOffsetMillis = frame.getOwnerTimeMillis() - getMillis();
         silentCheckCount = 0;
         idleCheckCount = 0;
         router.observeViewVersion(frame.getViewVersion());
@@ -141,7 +155,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             subrequest.call.isInDoubt = true;
             Router.failSubrequest(subrequest);
         }
-        boolean isIdle = subrequestsById.isEmpty() && attachment.isIdle();
+        boolean isIdle = hasReceivedFrame && subrequestsById.isEmpty() && attachment.isIdle();
         for (Router.Subrequest subrequest : subrequestsById.values()) {
             if (subrequest.isAbandonedEnqueue())
                 append().addAbandonedEnqueueIds(AdmissionControl.getEnqueueId(subrequest.request));

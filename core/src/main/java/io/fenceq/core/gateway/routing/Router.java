@@ -73,6 +73,7 @@ public final class Router {
 
     public final Context context;
     public final KnownMembership membership;
+    public final PauseDetector pauses;
     final int gatewayIndex;
     public final FrameWriter.Outbox outbox;
     final Listener listener;
@@ -101,6 +102,7 @@ public final class Router {
         this.peers = peers;
         this.outbox = outbox;
         this.listener = listener;
+        pauses = new PauseDetector(context);
         highestTenureByShard = new long[context.layout.getShardCount()];
         retryTimer = context.timers.create(() -> retrySubrequests(context.getNanos()));
         checkTimer = context.timers.create(this::checkLinks);
@@ -110,6 +112,7 @@ public final class Router {
 
     /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
     public void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
+        request.setTransitMillis(call.transitMillis);
         if (call.isOverShare) request.setIsOverGatewayShare(true);
         if (request.hasRequest() && Permissions.needsCaller(call.principal, request.getRequest())) {
             request.setCaller(describeCaller(call.principal));
@@ -208,7 +211,7 @@ public final class Router {
         }
         OwnerThread owner = membership.getOwnerThread(subrequest.request.getShard());
         OwnerLink link = owner == null ? null : openLink(owner);
-        if (link == null) delaySubrequest(subrequest);
+        if (link == null || !link.canSend(subrequest.request)) delaySubrequest(subrequest);
         else link.sendSubrequest(subrequest);
     }
 
@@ -244,6 +247,7 @@ public final class Router {
     private void checkLinks() {
         for (OwnerLink link : List.copyOf(getLinks())) link.checkDeadlines();
         failures.checkPeers();
+        pauses.recordCheck();
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
     }
 }

@@ -37,6 +37,11 @@ final class BucketRow extends Row {
     }
 
     @Override
+    public int countVariableBytes() {
+        return encodedBytes;
+    }
+
+    @Override
     public int estimateBytes() {
         return OVERHEAD_BYTES + HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes;
     }

@@ -127,6 +127,7 @@ public final class CatalogOperation extends RequestOperation {
                 .setName(creation.getOrderingGroup())
                 .setPartitionCount(partitionCount)
                 .setFirstShard(firstShard)
+                .setTaskIdFloor(catalog.getMaxDeletedTaskId())
                 .build();
     }
 
@@ -166,6 +167,7 @@ public final class CatalogOperation extends RequestOperation {
         QueueDescriptor queue = row.getValue();
         if (queue != null) {
             QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
+            if (update.getSettings().hasPaused()) next.clearAwaitsReplay();
             update.getRemovedLabelsList().forEach(next::removeLabels);
             String excess =
                     Labels.findExcess(next.putAllLabels(update.getLabelsMap()).getLabelsMap());
@@ -194,6 +196,7 @@ public final class CatalogOperation extends RequestOperation {
         QueueDescriptor expected = deletion.getQueue();
         var queueRow = requireQueue(expected.getName());
         var groupRow = requireGroup(expected.getGroup().getName());
+        var catalogRow = requireMessage(CATALOG_KEY, CatalogRecord.parser());
         if (isWaiting()) return;
         if (!expected.equals(queueRow.getValue())) {
             replyWithQueue(queueRow.getValue());
@@ -206,6 +209,11 @@ public final class CatalogOperation extends RequestOperation {
                             ? null
                             : group.toBuilder().setQueueCount(queueCount).build());
             queueRow.setValue(null);
+            CatalogRecord catalog = requireNonNull(catalogRow.getValue());
+            if (deletion.getMaxTaskId() > catalog.getMaxDeletedTaskId())
+                catalogRow.setValue(catalog.toBuilder()
+                        .setMaxDeletedTaskId(deletion.getMaxTaskId())
+                        .build());
             replyWithQueue(null);
         } else {
             queueRow.setValue(

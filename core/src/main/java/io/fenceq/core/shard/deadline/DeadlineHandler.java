@@ -2,6 +2,7 @@ package io.fenceq.core.shard.deadline;
 
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.TaskRow;
+import java.util.Set;
 
 /** The transitions that are due at a task's deadline. If {@code operation} is waiting afterwards, nothing has changed. */
 public interface DeadlineHandler {
@@ -11,4 +12,9 @@ public interface DeadlineHandler {
 
     /** The caller has required the task's ordering key. */
     void appendScheduledTask(TaskRow task);
+
+    long getGroupId(TaskRow task);
+
+    /** Returns the ordering groups in which a queue has scheduled tasks and awaits the replay after a restore. */
+    Set<Long> findGroupsAwaitingReplay();
 }

@@ -88,6 +88,11 @@ public final class TaskDeadlines {
         else delayedTasks.remove(task.getTimerPointer());
     }
 
+    /** Call after a change of a queue, which may have ended its replay. */
+    public void checkDeferredTasks() {
+        wallTimers.checkDeferredTasks();
+    }
+
     public boolean isEmpty() {
         return leases.isEmpty() && delayedTasks.isEmpty();
     }

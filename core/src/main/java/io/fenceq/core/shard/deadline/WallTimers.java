@@ -11,7 +11,9 @@ import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ShardStorage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A shard's tasks that await a wall-clock time. Unlike shard time, that also passes during an outage and between a
@@ -27,7 +29,11 @@ final class WallTimers {
     private final OperationScheduler operations;
     private final DeadlineHandler handler;
     private final Timers.Timer timer;
-    private final PagedIndex index;
+
+    /** The ordering groups whose due scheduled tasks were taken from {@link #index} without joining their keys. */
+    private final Set<Long> deferredGroupIds = new HashSet<>();
+
+    private PagedIndex index;
     private boolean isBatchRunning;
     private boolean isClosed;
 
@@ -36,7 +42,11 @@ final class WallTimers {
         this.operations = operations;
         this.handler = handler;
         timer = storage.context.timers.create(this::startDueBatch);
-        index = new PagedIndex(
+        index = createIndex(storage);
+    }
+
+    private static PagedIndex createIndex(ShardStorage storage) {
+        return new PagedIndex(
                 storage,
                 storage.resources.timerBudget,
                 pointer -> RowKeys.forPair(RowKeys.WALL_TIMER, pointer.getDueMillis(), pointer.getTaskId()),
@@ -65,6 +75,10 @@ final class WallTimers {
         index.remove(task.getTimerPointer());
     }
 
+    void checkDeferredTasks() {
+        if (!deferredGroupIds.isEmpty()) timer.scheduleWithin(0);
+    }
+
     private void scheduleCheck(long wallMillis) {
         long waitMillis = Math.min(MAX_WAIT_MILLIS, wallMillis - storage.context.getWallMillis());
         timer.scheduleWithin(Math.max(0, waitMillis) * MILLISECOND);
@@ -72,6 +86,14 @@ final class WallTimers {
 
     private void startDueBatch() {
         if (isBatchRunning) return;
+        if (!deferredGroupIds.isEmpty()) {
+            if (handler.findGroupsAwaitingReplay().containsAll(deferredGroupIds)) {
+                timer.scheduleWithin(MAX_WAIT_MILLIS * MILLISECOND);
+            } else {
+                restartIndex();
+                return;
+            }
+        }
         List<TaskPointer> duePointers = new ArrayList<>();
         for (TaskPointer first; duePointers.size() < MAX_BATCH_TASKS && (first = index.peekFirst()) != null; ) {
             if (first.getDueMillis() > storage.context.getWallMillis()) {
@@ -85,6 +107,22 @@ final class WallTimers {
         if (duePointers.isEmpty()) return;
         isBatchRunning = true;
         operations.execute(new DueBatch(duePointers));
+    }
+
+    /** The new index reads its first page after a commit, so that page includes every change of the old one. */
+    private void restartIndex() {
+        deferredGroupIds.clear();
+        index.discard();
+        index = createIndex(storage);
+        isBatchRunning = true;
+        continueAfterCommit();
+    }
+
+    private void continueAfterCommit() {
+        storage.tenure.afterCommit(() -> {
+            isBatchRunning = false;
+            if (!isClosed) timer.scheduleWithin(0);
+        });
     }
 
     /** One runs at a time, so scheduled tasks join their keys in the order of the index, whichever read ends first. */
@@ -103,17 +141,17 @@ final class WallTimers {
                     .sum())) return;
             List<TaskRow> tasks = pointers.stream().map(this::requireTask).toList();
             if (isWaiting() || !requireKeys(tasks)) return;
+            Set<Long> replayGroupIds = handler.findGroupsAwaitingReplay();
             for (int i = 0; i < tasks.size(); i++) {
                 TaskRow task = tasks.get(i);
                 if (!task.hasWallTimer()
                         || task.getWallDueMillis() != pointers.get(i).getDueMillis()) continue;
-                if (task.isScheduled()) handler.appendScheduledTask(task);
-                else handler.endDelay(this, task);
+                long groupId = handler.getGroupId(task);
+                if (!task.isScheduled()) handler.endDelay(this, task);
+                else if (replayGroupIds.contains(groupId)) deferredGroupIds.add(groupId);
+                else if (!deferredGroupIds.contains(groupId)) handler.appendScheduledTask(task);
             }
-            storage.tenure.afterCommit(() -> {
-                isBatchRunning = false;
-                if (!isClosed) timer.scheduleWithin(0);
-            });
+            continueAfterCommit();
         }
     }
 }

@@ -31,6 +31,9 @@ import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskLifecycle implements DeadlineHandler {
     private static final int MAX_PREFETCHED_BODY_BYTES = 4 << 10;
+    private static final int MAX_EXTENSION_IDS = 32;
 
     public final TaskDeadlines deadlines;
 
@@ -122,19 +126,39 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.leaseMillis = leaseMillis;
         events.addEvent(
                 task, TaskEvent.newBuilder().setType(TaskEvent.Type.LEASED).setActor(pull.getWorkerId()));
+        task.record.extensionIds = List.of();
         extendLease(task, leaseMillis);
         storage.context.metrics.increment(Counter.LEASED_TASKS);
     }
 
-    /** Sets the deadline of an open attempt, and restores its lease if that has expired. */
+    /** Raises the deadline of an open attempt, and restores its lease if that has expired. */
     public void extendLease(TaskRow task, long leaseMillis) {
+        long currentMillis = task.getState() == TaskState.LEASED ? task.record.deadlineMillis : 0;
+        setState(task, TaskState.LEASED, Math.max(currentMillis, toDeadline(leaseMillis)));
+    }
+
+    /** Like {@link #extendLease}, but the first copy of {@code extensionId} also lowers the deadline. */
+    public void replaceLease(TaskRow task, long leaseMillis, long extensionId) {
+        List<Long> extensionIds = task.record.extensionIds;
+        if (extensionIds.contains(extensionId)) {
+            extendLease(task, leaseMillis);
+            return;
+        }
+        task.record.extensionIds = Stream.concat(extensionIds.stream(), Stream.of(extensionId))
+                .skip(extensionIds.size() == MAX_EXTENSION_IDS ? 1 : 0)
+                .toList();
         setState(task, TaskState.LEASED, toDeadline(leaseMillis));
     }
 
-    public void completeAttempt(Operation operation, TaskRow task, int callId) {
+    /** Makes the receipt of an expired attempt stale. */
+    public void closeAttempt(TaskRow task) {
+        task.record.outcome = Outcome.CLOSED;
+        task.markChanged();
+    }
+
+    public void completeAttempt(Operation operation, TaskRow task) {
         if (!requireKeyRelease(operation, task)) return;
         task.record.outcome = Outcome.COMPLETED;
-        task.record.completionCallId = callId;
         events.addEvent(task, TaskEvent.Type.COMPLETED, "");
         finishTask(task, TaskState.COMPLETED);
         storage.tenure.recordCompletion();
@@ -211,6 +235,21 @@ public final class TaskLifecycle implements DeadlineHandler {
         appendTask(task, 0);
     }
 
+    @Override
+    public long getGroupId(TaskRow task) {
+        return partitions.getPartition(task).getDescriptor().getGroup().getGroupId();
+    }
+
+    @Override
+    public Set<Long> findGroupsAwaitingReplay() {
+        if (dataLoss.getEpoch() == 0) return Set.of();
+        return partitions.resident.getPartitions().stream()
+                .filter(partition ->
+                        partition.getDescriptor().getAwaitsReplay() && partition.countTasks(TaskState.SCHEDULED) > 0)
+                .map(partition -> partition.getDescriptor().getGroup().getGroupId())
+                .collect(Collectors.toSet());
+    }
+
     public void retryTask(Operation operation, TaskRow task, String reason, String actor) {
         if (!requireKey(operation, task)) return;
         task.record.failureCount = 0;
@@ -239,6 +278,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         events.addEvent(
                 task, TaskEvents.createEvent(TaskEvent.Type.REDRIVEN, reason).setActor(actor));
         dataLoss.skipLostAttempts(task.record);
+        task.record.firstTaskId = task.record.getFirstTaskId();
         appendTask(task, 0);
     }
 
@@ -273,8 +313,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         TaskPointer successor = key.getSuccessors().peekFirst();
         if (successor == null) {
             checkState(!key.getSuccessors().isComplete(), "missing successors of taskId=%s", task.record.taskId);
-            operation.beginWait();
-            key.loadSuccessors(operation::endWait);
+            key.loadSuccessors(operation);
         } else {
             operation.requireSuccessor(successor, task);
         }
@@ -311,11 +350,12 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     /** Gives the task the next ID, and puts it last in the order of its key, which the caller has required. */
     private void appendTask(TaskRow task, long dueMillis) {
+        QueuePartition partition = partitions.getPartition(task);
+        storage.tenure.skipTaskIds(partition.getDescriptor().getGroup().getTaskIdFloor());
         task.record.taskId = storage.tenure.allocateTaskId();
         task.isInIndexWindow = true;
         if (task.record.bodyId == 0) storage.tenure.requestCommit(task.record.bodyBytes);
         partitions.getOriginPartition(task).counters.advanceReadWatermark(task.record.taskId);
-        QueuePartition partition = partitions.getPartition(task);
         partition.prepaidHandOuts.recordEnqueue(task.record.bodyBytes, partition.countTasks(TaskState.LEASED) > 0);
         KeyRow key = findKey(task);
         if (key != null && key.hasCurrentTask()) {

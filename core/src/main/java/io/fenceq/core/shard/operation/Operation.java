@@ -80,7 +80,10 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     final void end() {
         if (isEnded) return;
         isEnded = true;
-        for (Row row : pinnedRows) scheduler.storage.rows.unpin(row);
+        for (Row row : pinnedRows) {
+            if (isWaiting()) row.removeWaiter(this);
+            scheduler.storage.rows.unpin(row);
+        }
         pinnedRows.clear();
         if (isWaitingForMemory) scheduler.memory.cancelWait(this);
         if (reservedBytes > 0) releaseMemoryAfterCommit(scheduler.memory, reservedBytes);

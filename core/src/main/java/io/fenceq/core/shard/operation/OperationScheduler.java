@@ -67,6 +67,11 @@ public final class OperationScheduler {
     }
 
     private boolean runOperation(Operation operation) {
+        if (operation instanceof TimedOperation request && request.isPastDeadline()) {
+            operation.end();
+            operation.onAborted();
+            return true;
+        }
         operation.run();
         if (operation.isWaiting()) return false;
         operation.end();

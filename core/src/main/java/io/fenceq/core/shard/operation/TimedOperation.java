@@ -13,4 +13,7 @@ public abstract class TimedOperation extends Operation {
     }
 
     protected abstract void onTimedOut();
+
+    /** Returns whether the operation must be aborted instead of being run. */
+    protected abstract boolean isPastDeadline();
 }

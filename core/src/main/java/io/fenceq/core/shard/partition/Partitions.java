@@ -120,18 +120,20 @@ public final class Partitions {
         void start() {
             storage.rows.pin(partition);
             long queueId = partition.getQueueId();
-            readRow(RowKeys.forPartition(queueId, RowKeys.DESCRIPTOR_SUFFIX), this::decodeDescriptor);
-            readRow(RowKeys.forPartition(queueId, RowKeys.RECORD_SUFFIX), partition::decode);
-            readRow(RowKeys.forTombstone(queueId), this::decodeDescriptor);
+            List<Runnable> cancellations = List.of(
+                    readRow(RowKeys.forPartition(queueId, RowKeys.DESCRIPTOR_SUFFIX), this::decodeDescriptor),
+                    readRow(RowKeys.forPartition(queueId, RowKeys.RECORD_SUFFIX), partition::decode),
+                    readRow(RowKeys.forTombstone(queueId), this::decodeDescriptor));
+            partition.cancelLoad = () -> cancellations.forEach(Runnable::run);
         }
 
         private void decodeDescriptor(byte[] value) {
             partition.setStoredDescriptor(RowValues.parseValue(QueueDescriptor.parser(), value));
         }
 
-        private void readRow(byte[] key, Consumer<byte[]> decoder) {
+        private Runnable readRow(byte[] key, Consumer<byte[]> decoder) {
             pendingRowCount++;
-            storage.reader.readRow(key, key.length, value -> {
+            return storage.reader.readRow(key, key.length, value -> {
                 if (value != null) decoder.accept(value);
                 if (--pendingRowCount == 0) storage.rows.finishLoad(partition);
             });

@@ -227,6 +227,11 @@ public final class QueuePartition extends Row {
     }
 
     @Override
+    public int countVariableBytes() {
+        return storedVersion == descriptor.getVersion() && !isDeleted() ? 0 : descriptor.getSerializedSize();
+    }
+
+    @Override
     public int estimateBytes() {
         return descriptor.getSerializedSize();
     }

@@ -1,9 +1,11 @@
 package io.fenceq.core.shard.request;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.DeduplicationRecord;
@@ -89,7 +91,7 @@ final class EnqueueOperation extends RequestOperation {
 
     @Override
     public void run() {
-        if (!checkPartitions() || !checkTaskKeys()) return;
+        if (!checkPartitions() || !checkTransitTime() || !checkTaskKeys()) return;
         if (request.getRequest().hasEnqueueTask()) {
             replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
         } else {
@@ -98,6 +100,23 @@ final class EnqueueOperation extends RequestOperation {
                 results.addResults(EnqueueResult.newBuilder().setTask(enqueue(item)));
             replyAfterCommit(Response.newBuilder().setEnqueueTasks(results));
         }
+    }
+
+    /** A later copy of a delayed request may have created a task whose key has expired by now. */
+    private boolean checkTransitTime() {
+        for (Item item : items) {
+            long retentionMillis = item.partition.getSettings().getTaskKeyRetentionMillis();
+            if (retentionMillis != QueueDefaults.RETAIN_FOREVER
+                    && request.getTransitMillis()
+                            > Math.max(CALL_TIMEOUT_MILLIS, retentionMillis - CALL_TIMEOUT_MILLIS)) {
+                failNow(
+                        ErrorCode.UNAVAILABLE,
+                        "the request may have been delayed by " + request.getTransitMillis()
+                                + " ms, which is too long for taskKeyRetentionMillis=" + retentionMillis);
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean checkPartitions() {
@@ -182,7 +201,7 @@ final class EnqueueOperation extends RequestOperation {
             }
         }
         return EnqueueTaskResponse.newBuilder()
-                .setTaskId(item.task.record.taskId)
+                .setTaskId(item.task.record.getFirstTaskId())
                 .setPartition(item.partition.getIndex())
                 .setDuplicate(isDuplicate)
                 .setState(item.task.getState())

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.request;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Receipt;
+import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.GroupRecord;
@@ -25,12 +26,16 @@ import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.ReleaseTaskResponse;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.function.Consumer;
 
 /** Completes, continues, fails, releases or extends an attempt, after checking its receipt. */
 final class ReceiptOperation extends RequestOperation {
     /** Bounds the task's record, which has an entry for each step. */
     private static final int MAX_STEPS = 100;
+
+    private static final String ISSUED_BEFORE_LOSS = "was issued before the store was restored or recovered";
 
     private final Request clientRequest;
     private final Receipt receipt;
@@ -52,10 +57,13 @@ final class ReceiptOperation extends RequestOperation {
         TaskRow task = requireTask(receipt.taskRow());
         if (isWaiting() || answerEarlierStep(task) || !CallerChecks.checkTask(this, task)) return;
         Outcome outcome = task.record.outcome;
-        if (!task.exists()) {
+        boolean isLatestAttempt = task.record.taskId == receipt.taskId() && task.record.attempt == receipt.attempt();
+        if (!(task.exists() && isLatestAttempt) && shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
+            rejectStale(ErrorCode.STALE_ATTEMPT, ISSUED_BEFORE_LOSS);
+        } else if (!task.exists()) {
             failAfterCommit(ErrorCode.TASK_NOT_FOUND, "receipt names no known task: taskId=" + receipt.taskId());
-        } else if (task.record.taskId != receipt.taskId() || task.record.attempt != receipt.attempt()) {
-            rejectStale(ErrorCode.STALE_ATTEMPT, "is superseded by attempt=" + task.record.attempt);
+        } else if (!isLatestAttempt) {
+            answerSupersededAttempt(task.record);
         } else if (outcome == getRequestedOutcome() && outcome != Outcome.OPEN && !hasNextStep()) {
             replyWithOutcome(!isOwnEffect(task.record.completionCallId, request.getCallIds(0)));
         } else if (outcome != Outcome.OPEN) {
@@ -63,7 +71,7 @@ final class ReceiptOperation extends RequestOperation {
         } else if (task.record.leaseSecret != receipt.secret()) {
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
         } else if (shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
-            rejectStale(ErrorCode.STALE_ATTEMPT, "was issued before the store was restored or recovered");
+            rejectStale(ErrorCode.STALE_ATTEMPT, ISSUED_BEFORE_LOSS);
         } else if (clientRequest.hasExtendLease()) {
             extendLease(task, clientRequest.getExtendLease());
         } else if (receipt.tenureEpoch() < shard.tenure.getTenureEpoch()) {
@@ -73,6 +81,30 @@ final class ReceiptOperation extends RequestOperation {
             continueTask(task, clientRequest.getCompleteTask().getNextStep());
         } else {
             endAttempt(task);
+        }
+    }
+
+    /** A redrive, or a lease between two tries of one call, does not turn an applied failure or release into a rejection. */
+    private void answerSupersededAttempt(MutableTaskRecord task) {
+        boolean canBeRepeat = (clientRequest.hasFailTask() || clientRequest.hasReleaseTask())
+                && receipt.taskId() >= task.getFirstTaskId()
+                && !task.history.isEmpty();
+        TaskEvent.Type type = clientRequest.hasFailTask() ? TaskEvent.Type.FAILED : TaskEvent.Type.RELEASED;
+        boolean isApplied = canBeRepeat
+                && task.history.stream()
+                        .anyMatch(event -> event.getType() == type && event.getAttempt() == receipt.attempt());
+        boolean isForgotten = canBeRepeat
+                && task.history.get(0).getAttempt() >= receipt.attempt()
+                && (task.history.get(0).getAttempt() > receipt.attempt()
+                        || task.history.get(0).getType() != TaskEvent.Type.LEASED);
+        if (isApplied
+                && (task.attempt == receipt.attempt() || isOwnEffect(task.completionCallId, request.getCallIds(0)))) {
+            replyWithOutcome(true);
+        } else if (request.getIsInDoubt() && (isApplied || isForgotten)) {
+            rejectStale(ErrorCode.OUTCOME_UNKNOWN, "has ended, possibly by an earlier try of this call");
+        } else {
+            rejectStale(
+                    ErrorCode.STALE_ATTEMPT, "is superseded by taskId=" + task.taskId + ", attempt=" + task.attempt);
         }
     }
 
@@ -133,13 +165,15 @@ final class ReceiptOperation extends RequestOperation {
 
     private void endAttempt(TaskRow task) {
         switch (getRequestedOutcome()) {
-            case COMPLETED -> shard.lifecycle.completeAttempt(this, task, request.getCallIds(0));
+            case COMPLETED -> shard.lifecycle.completeAttempt(this, task);
             case FAILED -> shard.lifecycle.failAttempt(this, task, clientRequest.getFailTask());
             default ->
                 shard.lifecycle.releaseAttempt(
                         this, task, clientRequest.getReleaseTask().getDelayMillis());
         }
-        if (!isWaiting()) replyWithOutcome(false);
+        if (isWaiting()) return;
+        task.record.completionCallId = request.getCallIds(0);
+        replyWithOutcome(false);
     }
 
     private void replyWithOutcome(boolean isRepeat) {
@@ -155,10 +189,15 @@ final class ReceiptOperation extends RequestOperation {
     }
 
     private void extendLease(TaskRow task, ExtendLeaseRequest extension) {
-        if (extension.getReturnTask()) requireBody(task);
+        if (extension.getReturnTask()) {
+            if (!checkHandOut(task)) return;
+            requireBody(task);
+        }
         if (isWaiting()) return;
         long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
-        shard.lifecycle.extendLease(task, leaseMillis);
+        if (extension.getAllowShortening())
+            shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension));
+        else shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.formatReceipt())
                 .setLeaseMillis(leaseMillis);
@@ -167,6 +206,26 @@ final class ReceiptOperation extends RequestOperation {
         if (task.body != null)
             shard.tenure.afterCommit(() -> task.releaseBodyIfLeased(receipt.taskId(), receipt.attempt()));
         replyAfterCommit(Response.newBuilder().setExtendLease(response));
+    }
+
+    /** Returns whether the attempt may be handed out again. Otherwise the operation is waiting or has been answered. */
+    private boolean checkHandOut(TaskRow task) {
+        if (task.getState() == TaskState.LEASED) return true;
+        if (request.getRequiresCurrentLease()) {
+            rejectStale(ErrorCode.STALE_ATTEMPT, "has expired");
+            return false;
+        }
+        // After an expiry, only a pause of its key makes a task wait.
+        if (task.getState() != TaskState.WAITING && !shard.getPartition(task).isPaused()) return true;
+        shard.lifecycle.closeAttempt(task);
+        rejectStale(ErrorCode.STALE_ATTEMPT, "has expired, and its queue or ordering key is paused");
+        return false;
+    }
+
+    private long computeExtensionId(ExtendLeaseRequest extension) {
+        return extension.getRequestId().isEmpty()
+                ? request.getCallIds(0)
+                : shard.resources.rowKeys.digestContent("", extension.getRequestIdBytes());
     }
 
     private void rejectStale(ErrorCode code, String reason) {

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.request;
 
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.CallerChecks;
@@ -150,6 +151,17 @@ final class RepairOperation extends TaskKeyOperation {
         }
         // Last, so that it releases the key to no other task.
         if (current != null) successors.add(current);
+        long changeBytes =
+                successors.stream().mapToLong(TaskRow::countVariableBytes).sum()
+                        + (long) successors.size() * repair.getReasonBytes().size();
+        if (changeBytes > Tenure.MAX_CHANGE_BYTES) {
+            failAfterCommit(
+                    ErrorCode.TASK_STATE_CONFLICT,
+                    "the successors of taskKey=" + taskKey + " have " + changeBytes
+                            + " bytes of history, but one commit holds " + Tenure.MAX_CHANGE_BYTES
+                            + "; pause its ordering key and cancel the key's waiting tasks by filter first");
+            return false;
+        }
         for (TaskRow successor : successors)
             shard.lifecycle.cancelTask(
                     successor, repair.getReason(), request.getCaller().getName());

@@ -37,7 +37,10 @@ public final class SyncPartitionOperation extends RequestOperation {
             advanceAckWatermark(partition);
             if (isWaiting()) return;
         }
-        if (queue.getVersion() > partition.getDescriptor().getVersion()) partition.setDescriptor(queue);
+        if (queue.getVersion() > partition.getDescriptor().getVersion()) {
+            partition.setDescriptor(queue);
+            shard.lifecycle.deadlines.checkDeferredTasks();
+        }
         replyAfterCommit(ShardResponse.newBuilder().setPartitionStatus(partition.createStatus()));
     }
 

@@ -49,6 +49,11 @@ public final class ChangeRow extends Row {
     }
 
     @Override
+    public int countVariableBytes() {
+        return outcome == null ? 0 : outcome.getSerializedSize();
+    }
+
+    @Override
     public int estimateBytes() {
         return OVERHEAD_BYTES;
     }

@@ -68,6 +68,11 @@ public final class DeduplicationRow extends Row {
     }
 
     @Override
+    public int countVariableBytes() {
+        return record.getSerializedSize();
+    }
+
+    @Override
     public int estimateBytes() {
         return OVERHEAD_BYTES + record.getSerializedSize();
     }

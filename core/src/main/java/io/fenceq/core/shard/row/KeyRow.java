@@ -1,13 +1,17 @@
 package io.fenceq.core.shard.row;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.KeyRecord;
 import io.fenceq.core.shard.storage.PagedIndex;
+import io.fenceq.core.shard.storage.ReadWaiter;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.store.Mutations;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The row of one ordering key: its current task, which alone may run, and the successors in commit order. */
@@ -27,6 +31,7 @@ public final class KeyRow extends Row {
     private long successorVersion;
 
     private @Nullable PagedIndex successors;
+    private @Nullable List<ReadWaiter> successorWaiters;
     private boolean isStored;
 
     /** Of a deeper key. It falls to 1 as a page is used up, because each stored successor lengthens every write. */
@@ -57,9 +62,25 @@ public final class KeyRow extends Row {
         return successors;
     }
 
-    public void loadSuccessors(Runnable callback) {
+    /** Makes {@code waiter}, which has pinned this row, wait for the next page of successors. */
+    public void loadSuccessors(ReadWaiter waiter) {
         storedSuccessorLimit = MAX_STORED_SUCCESSORS;
-        getSuccessors().loadPage(callback);
+        if (successorWaiters == null) {
+            List<ReadWaiter> waiters = new ArrayList<>(1);
+            successorWaiters = waiters;
+            getSuccessors().loadPage(() -> {
+                successorWaiters = null;
+                waiters.forEach(ReadWaiter::endWait);
+            });
+        }
+        successorWaiters.add(waiter);
+        waiter.beginWait();
+    }
+
+    @Override
+    public void removeWaiter(ReadWaiter waiter) {
+        super.removeWaiter(waiter);
+        if (successorWaiters != null) successorWaiters.remove(waiter);
     }
 
     /** Call after the last change of the task's record. */
@@ -94,14 +115,16 @@ public final class KeyRow extends Row {
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
         if (successors != null) {
-            int limit = record.getSuccessorCount() <= MAX_SHALLOW_SUCCESSORS
-                    ? MAX_SHALLOW_SUCCESSORS
-                    : storedSuccessorLimit;
-            record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(limit));
+            record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(getStoredSuccessorLimit()));
         }
         if (exists()) storage.resources.rowEncoder.putRow(mutations, key.toByteArray(), record.build()::writeTo);
         else if (isStored) mutations.delete(key.toByteArray());
         isStored = exists();
+    }
+
+    @Override
+    public int countVariableBytes() {
+        return (int) Math.min(record.getSuccessorCount(), getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES;
     }
 
     @Override
@@ -118,6 +141,10 @@ public final class KeyRow extends Row {
     @Override
     protected void onEvicted() {
         if (successors != null) successors.discard();
+    }
+
+    private int getStoredSuccessorLimit() {
+        return record.getSuccessorCount() <= MAX_SHALLOW_SUCCESSORS ? MAX_SHALLOW_SUCCESSORS : storedSuccessorLimit;
     }
 
     private boolean isCurrentTaskCached() {

@@ -48,6 +48,11 @@ public final class MessageRow<M extends Message> extends Row {
     }
 
     @Override
+    public int countVariableBytes() {
+        return value == null ? 0 : value.getSerializedSize();
+    }
+
+    @Override
     public int estimateBytes() {
         int labelCount = value instanceof QueueDescriptor queue ? queue.getLabelsCount() : 0;
         return OVERHEAD_BYTES

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
@@ -50,6 +51,9 @@ public final class TaskRow extends Row {
 
     /** The gateway through which this tenure handed out the latest attempt. */
     public long gatewayId;
+
+    /** The attempt whose lease notice awaits a commit, or 0. */
+    public int pendingNoticeAttempt;
 
     /** Maintained by {@code LeaseIndex}. */
     public int leaseIndex = -1;
@@ -286,6 +290,27 @@ public final class TaskRow extends Row {
         return OVERHEAD_BYTES
                 + 2 * storedBytes
                 + (body == null ? 0 : record.bodyBytes + HeapSizes.MAP_ENTRY_OVERHEAD_BYTES * body.getHeadersCount());
+    }
+
+    @Override
+    public int countVariableBytes() {
+        // A pointer may have a copy of the keys, and a character takes up to 3 bytes.
+        int byteCount = 2 * 3 * (record.taskKey.length() + record.orderingKey.length());
+        for (int index = 0; index < record.history.size(); index++)
+            byteCount +=
+                    CodedOutputStream.computeMessageSize(TaskRecord.HISTORY_FIELD_NUMBER, record.history.get(index));
+        for (int index = 0; index < record.continuations.size(); index++)
+            byteCount += CodedOutputStream.computeMessageSize(
+                    TaskRecord.CONTINUATIONS_FIELD_NUMBER, record.continuations.get(index));
+        return byteCount
+                + record.extensionIds.size()
+                        * CodedOutputStream.computeFixed64Size(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, 0);
+    }
+
+    @Override
+    public void removeWaiter(ReadWaiter waiter) {
+        super.removeWaiter(waiter);
+        if (bodyWaiters != null) bodyWaiters.remove(waiter);
     }
 
     @Override

@@ -19,6 +19,9 @@ public abstract class Row {
     private boolean isLoaded;
     private @Nullable List<ReadWaiter> waiters;
 
+    /** Cancels the reads that load this row. Null unless they are pending. */
+    public @Nullable Runnable cancelLoad;
+
     // Maintained by RowCache and CacheBudget.
     int pinCount;
     public long writeSequence;
@@ -30,6 +33,9 @@ public abstract class Row {
     Row newer;
 
     int cachedBytes;
+
+    /** The part of {@link #countVariableBytes} that the open batch has counted. */
+    int countedBytes;
 
     public Row(ShardStorage storage, ByteString key) {
         this.storage = storage;
@@ -43,6 +49,11 @@ public abstract class Row {
     public abstract void encodeChanges(Mutations.Builder mutations);
 
     public abstract int estimateBytes();
+
+    /** Returns the encoded size of the row's texts and lists, or an upper bound. Task bodies are counted separately. */
+    public int countVariableBytes() {
+        return 0;
+    }
 
     /** Returns whether the row is likely to be used again soon. Other rows leave memory as soon as they are unpinned. */
     protected boolean isCacheable() {
@@ -68,9 +79,15 @@ public abstract class Row {
         waiter.beginWait();
     }
 
+    /** Undoes {@link #awaitLoad}, and any other wait for a part of this row, without resuming {@code waiter}. */
+    public void removeWaiter(ReadWaiter waiter) {
+        if (waiters != null) waiters.remove(waiter);
+    }
+
     /** Declares that the row has its stored state, and resumes its waiters. */
     public final void markLoaded() {
         isLoaded = true;
+        cancelLoad = null;
         List<ReadWaiter> resumedWaiters = waiters;
         waiters = null;
         if (resumedWaiters != null) resumedWaiters.forEach(ReadWaiter::endWait);

@@ -18,6 +18,7 @@ public final class RowCache {
     private final ShardStorage storage;
     private final CacheBudget budget;
     private final Map<ByteString, Row> rowsByKey = new HashMap<>();
+    private final List<Row> uncountedRows = new ArrayList<>();
     private List<Row> changedRows = new ArrayList<>();
     private boolean isClosed;
 
@@ -64,9 +65,16 @@ public final class RowCache {
 
     public void unpin(Row row) {
         checkState(row.pinCount > 0, "unpinning a row with pinCount=%s", row.pinCount);
-        if (--row.pinCount > 0 || isClosed) return;
-        if (row.isCacheable()) budget.add(row);
-        else evict(row);
+        row.pinCount--;
+        if (isClosed) return;
+        if (row.pinCount == 1 && row.cancelLoad != null) {
+            // Only its read pins the row.
+            row.cancelLoad.run();
+            evict(row);
+        } else if (row.pinCount == 0) {
+            if (row.isCacheable()) budget.add(row);
+            else evict(row);
+        }
     }
 
     public void evict(Row row) {
@@ -76,8 +84,10 @@ public final class RowCache {
     }
 
     void markChanged(Row row) {
+        uncountedRows.add(row);
         if (row.writeSequence == storage.tenure.getOpenSequence()) return;
         row.writeSequence = storage.tenure.getOpenSequence();
+        row.countedBytes = 0;
         pin(row);
         if (changedRows.isEmpty()) {
             List<Row> batchRows = changedRows;
@@ -87,7 +97,21 @@ public final class RowCache {
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
+    /** Returns by how much the changed rows have grown since the last call. Call it between two atomic changes. */
+    public int countAddedBytes() {
+        int addedBytes = 0;
+        for (int index = 0; index < uncountedRows.size(); index++) {
+            Row row = uncountedRows.get(index);
+            addedBytes -= row.countedBytes;
+            row.countedBytes = row.countVariableBytes();
+            addedBytes += row.countedBytes;
+        }
+        uncountedRows.clear();
+        return addedBytes;
+    }
+
     public void encodeChanges(Mutations.Builder mutations) {
+        uncountedRows.clear();
         if (changedRows.isEmpty()) return;
         for (Row row : changedRows) row.encodeChanges(mutations);
         changedRows = new ArrayList<>();
@@ -107,7 +131,7 @@ public final class RowCache {
 
     private void loadRow(Row row, int expectedBytes) {
         pin(row);
-        storage.reader.readRow(row.key.toByteArray(), expectedBytes, value -> {
+        row.cancelLoad = storage.reader.readRow(row.key.toByteArray(), expectedBytes, value -> {
             if (value != null) row.decode(value);
             finishLoad(row);
         });

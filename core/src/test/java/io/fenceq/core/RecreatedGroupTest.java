@@ -1,0 +1,27 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import org.junit.jupiter.api.Test;
+
+class RecreatedGroupTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @Test
+    void taskIdsOfAKeyIncreaseAcrossRecreationsOfItsGroup() {
+        long previousTaskId = 0;
+        for (int creation = 0; creation < 3; creation++) {
+            broker.createQueue("payouts", "");
+            for (int index = 0; index < 20; index++) {
+                broker.enqueueTasks("payouts", "account-7", "payout-" + index);
+                LeasedTask task = broker.leaseTask("payout-" + index);
+                assertTrue(task.getTaskId() > previousTaskId, task.getTaskId() + " follows " + previousTaskId);
+                previousTaskId = task.getTaskId();
+                broker.completeTask(task);
+            }
+            broker.call("delete_queue {queue: 'payouts'}");
+            broker.restart();
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.shard.takeover.RestoredRows;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteOperation.Commit;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The scheduled tasks of a backup are due when it is restored. */
+class RestoredScheduleTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void restoreBackup() {
+        broker.createQueue("payouts", "");
+        broker.createQueue("fees", "");
+        for (int index = 1; index <= 6; index++) scheduleTask(index % 2 == 1 ? "payouts" : "fees", "" + index, index);
+        List<WriteOperation> backup = broker.takeSnapshot().stream()
+                .map(write -> write instanceof Commit commit ? convertCommit(commit) : write)
+                .toList();
+        broker.pauseMillis(60_000);
+        broker.restoreShards(backup, shard -> true);
+        broker.advanceMillis(3_000);
+    }
+
+    @Test
+    void joinInTheirOrderBehindTheReplayedTasks() {
+        broker.enqueueTasks("payouts", "a", "charge");
+        broker.restart();
+        setPaused("fees", false);
+        broker.advanceMillis(3_000);
+        setPaused("payouts", false);
+        broker.enqueueTasks("payouts", "a", "later");
+
+        assertEquals(List.of("charge", "1", "2", "3", "4", "5", "6", "later"), broker.drainTasks());
+    }
+
+    @Test
+    void joinOnceAPauseIsConfirmed() {
+        assertEquals(TaskState.SCHEDULED, broker.getTask("payouts", "1").getState());
+        setPaused("fees", false);
+        setPaused("payouts", true);
+
+        assertEquals(TaskState.WAITING, broker.getTask("fees", "6").getState());
+    }
+
+    @Test
+    void joinOnceThePausedQueueHasNoScheduledTask() {
+        setPaused("fees", false);
+        for (String taskKey : List.of("1", "3", "5")) {
+            broker.call("repair_task {queue: 'payouts' task_key: '" + taskKey
+                    + "' action: CANCEL successors: RELEASE_SUCCESSORS expected_state: SCHEDULED}");
+        }
+        broker.advanceMillis(1_100);
+
+        assertEquals(List.of("2", "4", "6"), broker.drainTasks());
+    }
+
+    private void setPaused(String queue, boolean isPaused) {
+        broker.call("update_queue {queue: '" + queue + "' settings {paused: " + isPaused + "}}");
+        broker.advanceMillis(1);
+    }
+
+    private void scheduleTask(String queue, String taskKey, int seconds) {
+        broker.call(
+                "enqueue_task {queue: '%s' ordering_key: 'a' task_key: '%s' payload: 'payload of %s' schedule_at: %d}"
+                        .formatted(queue, taskKey, taskKey, broker.getWallMillis() + 1_000L * seconds));
+    }
+
+    private static Commit convertCommit(Commit commit) {
+        var mutations = new Mutations.Builder();
+        commit.mutations().forEach(new Mutations.Visitor() {
+            @Override
+            public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                mutations.put(
+                        key, key[0] == RowKeys.FORMAT ? value : RestoredRows.convertValue(key, value), expiresAtMillis);
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                mutations.delete(key);
+            }
+        });
+        return new Commit(
+                commit.shard(),
+                commit.owner(),
+                commit.epoch(),
+                commit.sequence(),
+                commit.shardTimeMillis(),
+                mutations.build());
+    }
+}

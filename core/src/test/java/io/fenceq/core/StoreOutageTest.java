@@ -1,0 +1,77 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import com.google.protobuf.TextFormat;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests time out at their owner because the store answers no read. */
+class StoreOutageTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void createQueue() {
+        broker.createQueue("payouts", "lease_millis: 600000");
+    }
+
+    @Test
+    void retainsNoEnqueueThatHasTimedOut() throws TextFormat.ParseException {
+        broker.enqueueTasks("payouts", "a", "first");
+        broker.setReadsFailing(true);
+
+        WeakReference<Request> request = awaitTimeout("enqueue_task {queue: 'payouts' task_key: 'b' payload: ''}");
+        awaitTimeout("enqueue_task {queue: 'payouts' task_key: 'c' payload: ''}");
+
+        System.gc();
+        assertNull(request.get());
+    }
+
+    @Test
+    void retainsNoCompletionThatHasTimedOutAwaitingItsSuccessors() throws TextFormat.ParseException {
+        broker.enqueueTasks("payouts", "a", "1", "2", "3", "4", "5", "6", "7", "8");
+        broker.restart();
+        broker.completeTask(broker.leaseTask("1"));
+        LeasedTask task = broker.leaseTask("2");
+        broker.setReadsFailing(true);
+
+        String completion = "complete_task {receipt: '" + task.getReceipt() + "'}";
+        WeakReference<Request> request = awaitTimeout(completion);
+        awaitTimeout(completion);
+
+        System.gc();
+        assertNull(request.get());
+        broker.setReadsFailing(false);
+        broker.completeTask(task);
+        assertEquals(List.of("3", "4", "5", "6", "7", "8"), broker.drainTasks());
+    }
+
+    @Test
+    void sendsNoReadOfARequestThatHasTimedOut() throws TextFormat.ParseException {
+        broker.enqueueTasks("payouts", "a", "first");
+        broker.setReadsFailing(true);
+        for (int index = 0; index < 20; index++)
+            awaitTimeout("enqueue_task {queue: 'payouts' task_key: '" + index + "' payload: ''}");
+        broker.takeReads();
+
+        broker.setReadsFailing(false);
+        broker.advanceMillis(1_000);
+        assertEquals(List.of(), broker.takeReads());
+        broker.enqueueTasks("payouts", "a", "0");
+        assertEquals(List.of("first", "0"), broker.drainTasks());
+    }
+
+    private WeakReference<Request> awaitTimeout(String text) throws TextFormat.ParseException {
+        Request request = TextFormat.parse(text, Request.class);
+        assertEquals(
+                ErrorCode.UNAVAILABLE,
+                broker.await(broker.submit(request)).getProblem().getCode());
+        return new WeakReference<>(request);
+    }
+}

@@ -28,6 +28,14 @@ public interface ReplicatedStateMachine<R> extends CheckpointSource {
         return getAppliedIndex();
     }
 
+    StatePosition getPosition();
+
+    /** Precedes the commands of the position's entry. The value becomes durable no later than any of their effects. */
+    void setPosition(StatePosition position);
+
+    /** Replaces the whole state with an empty one, atomically and durably. */
+    void discardState() throws IOException;
+
     /** Returns whether a small entry would be applied without waiting for the disk. Any thread may call it between entries. */
     default boolean canApplyWithoutWaiting() {
         return true;

@@ -9,6 +9,7 @@ import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.state.archive.ArchiveMaintenance;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +58,7 @@ final class GroupState implements AutoCloseable {
     private final ExecutorService lookupThreads;
 
     private volatile long appliedIndex;
+    private volatile StatePosition position;
     private volatile long tableFileBytes;
 
     // Only the apply thread uses these fields.
@@ -80,6 +82,7 @@ final class GroupState implements AutoCloseable {
             metadata = Metadata.readFrom(database.getRocksDb(), options);
         }
         appliedIndex = metadata.appliedIndex();
+        position = metadata.position();
         Arrays.fill(leases, LeaseRecord.INITIAL);
         metadata.leasesByShard().forEach((shard, lease) -> {
             leases[shard] = lease;
@@ -90,7 +93,14 @@ final class GroupState implements AutoCloseable {
         sweeper = new ExpirySweeper(database, tasks, writerThread);
         sweeper.onMetadataWritten(metadata);
         queue = new WriteBehindQueue(
-                database, resources, consistentIndex, tasks, writerThread, reads, sweeper::onMetadataWritten);
+                database,
+                resources,
+                consistentIndex,
+                () -> position,
+                tasks,
+                writerThread,
+                reads,
+                sweeper::onMetadataWritten);
         compactor = new TombstoneCompactor(database, resources.getBufferBytes() / 4);
         exports = new SnapshotExports(tasks);
         startArchiveMaintenance(resources);
@@ -129,6 +139,14 @@ final class GroupState implements AutoCloseable {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    StatePosition getPosition() {
+        return position;
+    }
+
+    void setPosition(StatePosition newPosition) {
+        position = newPosition;
     }
 
     long getTableFileBytes() {

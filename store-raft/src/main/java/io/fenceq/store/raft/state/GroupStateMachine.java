@@ -7,6 +7,7 @@ import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
+import io.fenceq.store.raft.consensus.StatePosition;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -96,6 +97,16 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     }
 
     @Override
+    public StatePosition getPosition() {
+        return getState().getPosition();
+    }
+
+    @Override
+    public void setPosition(StatePosition position) {
+        getState().setPosition(position);
+    }
+
+    @Override
     public long getConsistentIndex() {
         return getState().getConsistentIndex();
     }
@@ -156,12 +167,23 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     /** {@code checkpointDirectory} must be on the same file system as the state. */
     @Override
     public void restoreCheckpoint(Path checkpointDirectory) throws IOException {
+        replaceState(() -> directory.installCheckpoint(checkpointDirectory));
+    }
+
+    @Override
+    public void discardState() throws IOException {
+        replaceState(() -> directory.createEmptyState(resources));
+    }
+
+    private void replaceState(BackgroundTasks.Task installation) throws IOException {
         getState().waitForPendingResults();
         stateLock.writeLock().lock();
         try {
-            directory.installCheckpoint(checkpointDirectory);
+            installation.run();
             close();
             openState();
+        } catch (RocksDBException e) {
+            throw new IOException("cannot replace the state: " + e.getMessage(), e);
         } finally {
             stateLock.writeLock().unlock();
         }

@@ -3,9 +3,12 @@ package io.fenceq.store.raft.state;
 import com.google.common.primitives.Longs;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.StatePosition;
+import io.fenceq.store.raft.consensus.common.Positions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.rocksdb.ReadOptions;
@@ -20,16 +23,19 @@ import org.rocksdb.WriteBatch;
  * @param consistentIndex a row that an entry after {@code appliedIndex} and up to this index changes may be stored in any
  *     of its versions, or not at all. Mutations do not depend on rows, so a replay of those entries corrects it.
  */
-record Metadata(long appliedIndex, long consistentIndex, Map<Integer, LeaseRecord> leasesByShard) {
+record Metadata(
+        long appliedIndex, long consistentIndex, StatePosition position, Map<Integer, LeaseRecord> leasesByShard) {
     static final byte[] ARCHIVE_MANIFEST_KEY = {0, 0, 0};
 
     private static final byte[] APPLIED_INDEX_KEY = {};
     private static final byte[] CONSISTENT_INDEX_KEY = {0};
+    private static final byte[] POSITION_KEY = {0, 0, 0, 0};
 
     /** Reads all of the metadata, with the leases in shard order. */
     static Metadata readFrom(RocksDB rocksDb, ReadOptions options) throws RocksDBException {
         long appliedIndex = 0;
         long consistentIndex = 0;
+        StatePosition position = StatePosition.ZERO;
         Map<Integer, LeaseRecord> leases = new TreeMap<>();
         try (RocksIterator iterator = rocksDb.newIterator(options)) {
             for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
@@ -39,13 +45,17 @@ record Metadata(long appliedIndex, long consistentIndex, Map<Integer, LeaseRecor
                     appliedIndex = value.readLong();
                 } else if (key.length == CONSISTENT_INDEX_KEY.length) {
                     consistentIndex = value.readLong();
+                } else if (key.length == POSITION_KEY.length) {
+                    position = new StatePosition(Positions.of(value.readLong(), value.readLong()), value.readLong());
                 } else if (key.length == RowFormat.SHARD_BYTES) {
                     leases.put(RowFormat.decodeShard(key), WriteCodec.decodeLease(value));
                 }
             }
             iterator.status();
         }
-        return new Metadata(appliedIndex, consistentIndex, leases);
+        long lastIndex = Math.max(appliedIndex, consistentIndex);
+        if (position.lastEntry().getIndex() < lastIndex) position = new StatePosition(Positions.of(0, lastIndex), 0);
+        return new Metadata(appliedIndex, consistentIndex, position, leases);
     }
 
     static byte[] encodeLease(LeaseRecord lease) {
@@ -58,6 +68,13 @@ record Metadata(long appliedIndex, long consistentIndex, Map<Integer, LeaseRecor
     /** Must precede the rows, because a flush may happen between any two batches. */
     void writeConsistentIndexTo(WriteBatch batch) throws RocksDBException {
         batch.put(CONSISTENT_INDEX_KEY, Longs.toByteArray(consistentIndex));
+        batch.put(
+                POSITION_KEY,
+                ByteBuffer.allocate(3 * Long.BYTES)
+                        .putLong(position.lastEntry().getTerm())
+                        .putLong(position.lastEntry().getIndex())
+                        .putLong(position.storedIndex())
+                        .array());
     }
 
     /** Leaves the stored leases of other shards unchanged. */

@@ -61,7 +61,7 @@ final class StateDirectory {
     }
 
     /** The database is complete before it gets its name, so missing files in it are damage and never a first start. */
-    private void createEmptyState(StorageResources resources) throws IOException, RocksDBException {
+    void createEmptyState(StorageResources resources) throws IOException, RocksDBException {
         Path created = root.resolve("created");
         deleteDirectory(created);
         Files.createDirectories(created);

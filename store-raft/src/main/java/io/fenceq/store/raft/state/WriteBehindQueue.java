@@ -2,6 +2,7 @@ package io.fenceq.store.raft.state;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.rocksdb.RocksDBException;
 
@@ -37,6 +39,7 @@ final class WriteBehindQueue {
     private final ReadBarrier reads;
     private final NetEffectWriter writer;
     private final Consumer<Metadata> onMetadataWritten;
+    private final Supplier<StatePosition> positionSupplier;
     private final Queue<Range> queuedRanges = new ConcurrentLinkedQueue<>();
     private final LongAdder stallNanos = new LongAdder();
 
@@ -69,6 +72,7 @@ final class WriteBehindQueue {
             RowDatabase database,
             StorageResources resources,
             long consistentIndex,
+            Supplier<StatePosition> positionSupplier,
             BackgroundTasks tasks,
             Executor writerThread,
             ReadBarrier reads,
@@ -76,6 +80,7 @@ final class WriteBehindQueue {
         this.tasks = tasks;
         this.writerThread = writerThread;
         this.reads = reads;
+        this.positionSupplier = positionSupplier;
         this.onMetadataWritten = onMetadataWritten;
         bufferBytes = resources.getBufferBytes();
         maxBufferCount = resources.getMaxBufferCount();
@@ -200,7 +205,8 @@ final class WriteBehindQueue {
         // Later reads see every mutation before the horizon in the buffers, so they miss none that the write omits, and
         // the database is never newer than their view.
         reads.waitForRunningReads();
-        Metadata metadata = new Metadata(range.appliedIndex(), consistentIndex, range.changedLeases());
+        Metadata metadata =
+                new Metadata(range.appliedIndex(), consistentIndex, positionSupplier.get(), range.changedLeases());
         writer.writeRange(
                 range.buffer(),
                 range.fromIndex(),

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
+import io.fenceq.store.raft.consensus.StatePosition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -84,7 +85,7 @@ final class ExpirySweeperTest {
 
     private ExpirySweeper createSweeper(Executor writerThread) {
         ExpirySweeper sweeper = new ExpirySweeper(database, new BackgroundTasks(), writerThread);
-        sweeper.onMetadataWritten(new Metadata(1, 1, leases));
+        sweeper.onMetadataWritten(new Metadata(1, 1, StatePosition.ZERO, leases));
         return sweeper;
     }
 
@@ -96,7 +97,8 @@ final class ExpirySweeperTest {
         buffer.indexNewMutations();
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
         new NetEffectWriter(database)
-                .writeRange(buffer, 0, rowCount, List.of(buffer), rowCount, new Metadata(1, 1, leases));
+                .writeRange(
+                        buffer, 0, rowCount, List.of(buffer), rowCount, new Metadata(1, 1, StatePosition.ZERO, leases));
     }
 
     private static byte[] createKey(int row) {

@@ -2,6 +2,7 @@ package io.fenceq.store.raft.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.fenceq.store.raft.consensus.StatePosition;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,10 +48,10 @@ final class RowDatabaseTest {
                 handles.add(database.getHandle(family));
                 rows.put(database.getHandle(family), new byte[3], new byte[100_000]);
             }
-            new Metadata(0, 0, Map.of()).writeTo(rows);
+            new Metadata(0, 0, StatePosition.ZERO, Map.of()).writeTo(rows);
             database.writeBatch(rows);
             database.getRocksDb().flush(options, handles);
-            new Metadata(appliedIndex, 0, Map.of()).writeTo(metadata);
+            new Metadata(appliedIndex, 0, StatePosition.ZERO, Map.of()).writeTo(metadata);
             database.writeBatch(metadata);
         }
     }

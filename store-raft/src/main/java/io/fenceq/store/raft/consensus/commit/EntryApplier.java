@@ -10,9 +10,12 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
+import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.consensus.catchup.OnDemandSnapshots;
 import io.fenceq.store.raft.consensus.common.IoAction;
+import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.election.Leadership;
 import io.fenceq.store.raft.consensus.node.GroupContext;
@@ -58,6 +61,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
     public void onApply(Iterator entries) {
         try {
             while (entries.hasNext()) {
+                recordCommittedEntry(Positions.of(entries.getTerm(), entries.getIndex()));
                 applyEntry(entries.getIndex(), entries.getData().duplicate(), entries.done());
                 appliedIndex = entries.getIndex();
                 entries.next();
@@ -66,6 +70,22 @@ public final class EntryApplier<R> extends StateMachineAdapter {
             context.onFatalError()
                     .accept(new IOException("Applying log entry " + entries.getIndex() + " failed: " + e, e));
             throw e;
+        }
+    }
+
+    private void recordCommittedEntry(Position entry) {
+        Position stateEntry = stateMachine.getPosition().lastEntry();
+        if (Positions.areInConflict(entry, stateEntry)) {
+            throw new IllegalStateException("The state has applied entry " + Positions.format(stateEntry)
+                    + ", but the group has committed " + Positions.format(entry));
+        }
+        storage.recordCommittedEntry(entry);
+        if (entry.getIndex() > stateEntry.getIndex()) {
+            Position storedEntry = storage.getLastEntry();
+            // Entries of another term may still have to be replaced on the disk.
+            long storedIndex =
+                    storedEntry.getTerm() == entry.getTerm() ? Math.min(storedEntry.getIndex(), entry.getIndex()) : 0;
+            stateMachine.setPosition(new StatePosition(entry, storedIndex));
         }
     }
 
@@ -126,6 +146,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         SnapshotMeta snapshot = writer.getCurrentMeta();
         // The state machine does not see configuration entries.
         if (stateMachine.getAppliedIndex() < snapshot.getLastIncludedIndex()) {
+            recordCommittedEntry(Positions.of(snapshot.getLastIncludedTerm(), snapshot.getLastIncludedIndex()));
             stateMachine.finishEntry(snapshot.getLastIncludedIndex());
         }
         CompletableFuture<Void> flush = stateMachine.flushStateLazily();
@@ -148,7 +169,9 @@ public final class EntryApplier<R> extends StateMachineAdapter {
             return true; // At the start, the state machine has opened its own durable state.
         }
         IoAction restore = () -> {
+            storage.saveCheckpointIndex(Long.MAX_VALUE);
             stateMachine.restoreCheckpoint(directory);
+            storage.saveCheckpointIndex(stateMachine.getPosition().storedIndex());
             long appliedIndex = stateMachine.getAppliedIndex();
             if (appliedIndex < reader.load().getLastIncludedIndex()) {
                 throw new IOException("its index " + appliedIndex + " is before "

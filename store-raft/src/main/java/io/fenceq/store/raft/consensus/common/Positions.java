@@ -20,6 +20,17 @@ public final class Positions {
         return ORDER.compare(first, second) < 0;
     }
 
+    /** Returns whether a log that ends at {@code lastEntry} is too short to have {@code entry}, whose term may be 0. */
+    public static boolean endsBefore(Position lastEntry, Position entry) {
+        return lastEntry.getIndex() < entry.getIndex() || isBefore(lastEntry, entry);
+    }
+
+    /** Returns whether no log can have both entries. A term of 0 is unknown, and conflicts with none. */
+    public static boolean areInConflict(Position first, Position second) {
+        if (first.getTerm() == second.getTerm() || first.getTerm() == 0 || second.getTerm() == 0) return false;
+        return Long.compare(first.getTerm(), second.getTerm()) != Long.compare(first.getIndex(), second.getIndex());
+    }
+
     public static Position max(Position first, Position second) {
         return isBefore(first, second) ? second : first;
     }

@@ -3,7 +3,7 @@ package io.fenceq.store.raft.consensus.disk;
 import java.io.IOException;
 
 /** Data that was fsynced is missing or fails its checksum. */
-public final class CorruptDataException extends IOException {
+public class CorruptDataException extends IOException {
     private static final long serialVersionUID = 1L;
 
     public CorruptDataException(String message) {

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.consensus.host;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
@@ -25,6 +26,7 @@ import io.fenceq.store.raft.consensus.commit.ProposalBatcher;
 import io.fenceq.store.raft.consensus.commit.StateChecksums;
 import io.fenceq.store.raft.consensus.common.ErrorResponses;
 import io.fenceq.store.raft.consensus.common.IoAction;
+import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.election.Leadership;
 import io.fenceq.store.raft.consensus.library.LibraryInternals;
@@ -87,6 +89,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private volatile boolean isHalted;
     private CompletableFuture<?> nodeStart = CompletableFuture.completedFuture(null);
     private @Nullable Future<?> ticker;
+    private boolean isSavingCommittedEntry;
 
     /** Opens and verifies the group's files. */
     RaftGroup(
@@ -104,7 +107,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         this.leadership = new Leadership(context);
         this.batcher = new ProposalBatcher<>(context, leadership, this::appendEntry);
 
-        this.files = new ReplicaFiles(context, stateMachine.getAppliedIndex());
+        this.files = new ReplicaFiles(context, stateMachine);
         this.network = new PeerNetwork(context, files::getDurableProgress, this::handleRequest, this::handleDisconnect);
         String address = requireNonNull(context.options().peers().get(context.getNodeName()));
         this.poller = new StatusPoller(network, address, this::advanceRecovery);
@@ -143,9 +146,19 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 catchUpLog.recordGroup(context.group(), catchUpStatus.isCaughtUp());
                 current.leaderPlacement().onTick(slowNodeSource.get());
                 current.memberChanges().onTick(isLeader());
+                saveCommittedEntry();
             }
         };
         tick.runOrReport("Maintaining group " + context.group(), context.onFatalError());
+    }
+
+    private void saveCommittedEntry() {
+        if (isSavingCommittedEntry) return;
+        isSavingCommittedEntry = true;
+        io.runOnDisk(
+                "Renaming the progress marker",
+                files.getStorage()::saveCommittedEntry,
+                () -> isSavingCommittedEntry = false);
     }
 
     private void advanceRecovery() {
@@ -244,6 +257,15 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                     responder);
         } else if (request instanceof ChangeMembersRequest change) {
             respondWhenDone(current.memberChanges().changeMembers(change), responder);
+        } else if (request instanceof InstallSnapshotRequest install
+                && !current.node()
+                        .checkLeaderLog(
+                                sender.getName(),
+                                install.getTerm(),
+                                List.of(Positions.of(
+                                        install.getMeta().getLastIncludedTerm(),
+                                        install.getMeta().getLastIncludedIndex())))) {
+            responder.accept(ErrorResponses.createError("The snapshot lacks a committed entry"));
         } else if (!current.catchUp().handleRequest(sender.getName(), request, responder)) {
             current.node().handleRequest(sender.getName(), request, responder);
         }
@@ -329,12 +351,9 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return files.getMinEpoch();
     }
 
-    /** Returns the members in this replica's log, sorted by name, or none before the replica has started. */
+    /** Returns the members, sorted by name, or none before the replica has started. */
     List<String> getMembers() {
-        Running current = running;
-        return current == null
-                ? List.of()
-                : current.node().getStorage().createStatus().getMembersList();
+        return running == null ? List.of() : recovery.getMembers();
     }
 
     /** Returns the addresses of the members in this replica's log, and during a change also those of the old ones. */

@@ -1,17 +1,21 @@
 package io.fenceq.store.raft.consensus.library;
 
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.NodeNames;
 import io.fenceq.store.raft.consensus.catchup.OnDemandSnapshots;
 import io.fenceq.store.raft.consensus.commit.EntryApplier;
@@ -25,6 +29,7 @@ import io.fenceq.store.raft.consensus.members.MemberChanges;
 import io.fenceq.store.raft.consensus.network.Peer;
 import io.fenceq.store.raft.consensus.network.PeerNetwork;
 import io.fenceq.store.raft.consensus.node.GroupContext;
+import io.fenceq.store.raft.consensus.recovery.CommittedEntryLostException;
 import io.fenceq.store.raft.consensus.recovery.Recovery;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
 import java.io.IOException;
@@ -83,13 +88,20 @@ public final class RaftNode implements MemberChanges.Leader {
             queues.add(new LibraryQueue(context, node, LibraryInternals.QueueKind.APPLY, canApplyOnEventLoop));
             return new OnDemandSnapshots(storage);
         };
-        RaftNodeOptions options = new RaftNodeOptions(context, storage, snapshots, window, this::sendRequest);
+        RaftNodeOptions options =
+                new RaftNodeOptions(context, storage, recovery.getMembers(), snapshots, window, this::sendRequest);
         options.setFsm(applier);
         if (!node.init(options)) {
             throw new IOException("The Raft library refused the log in " + context.getDirectory());
         }
         options.setElectionPolicy(electionPolicy);
         node.resetElectionTimeoutMs(RaftNodeOptions.ELECTION_CHECK_MILLIS);
+        options.disableElectionWhile(this::isElectionDisabled);
+    }
+
+    /** The only member of a configuration elects itself without a request that {@link #sendRequest} could drop. */
+    private boolean isElectionDisabled() {
+        return !recovery.isIntact() && getMembers().equals(List.of(context.getNodeName()));
     }
 
     public NodeImpl getLibraryNode() {
@@ -129,7 +141,8 @@ public final class RaftNode implements MemberChanges.Leader {
             });
         } else if (request instanceof RequestVoteRequest vote) {
             // The library treats a vote that is never answered like a rejected one.
-            if (recovery.isIntact() && admitCandidate(context.getNodeName(), vote)) {
+            if (recovery.canCampaign(Positions.getCandidateLastEntry(vote))
+                    && admitCandidate(context.getNodeName(), vote)) {
                 network.sendRequest(
                         peerName, request, response -> context.tryRunOnWorker(() -> callback.accept(response)));
             }
@@ -159,6 +172,7 @@ public final class RaftNode implements MemberChanges.Leader {
     public void handleRequest(String senderName, Message request, Consumer<Message> responder) {
         RpcRequestClosure done = new ResponseClosure(responder);
         if (request instanceof AppendEntriesRequest append) {
+            if (!checkLeaderLog(senderName, append.getTerm(), listPositions(append))) return;
             if (append.getTerm() >= storage.getTerm()) {
                 electionPolicy.recordLeader(senderName);
             }
@@ -171,14 +185,59 @@ public final class RaftNode implements MemberChanges.Leader {
                 && recovery.canVoteFor(Positions.getCandidateLastEntry(vote))
                 && admitCandidate(senderName, vote)) {
             context.respondOnWorker(
-                    () -> vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote),
-                    responder);
+                    () -> vote.getPreVote() ? handlePreVote(vote) : node.handleRequestVoteRequest(vote), responder);
         } else if (request instanceof TimeoutNowRequest timeoutNow && recovery.isIntact()) {
             context.respondOnWorker(() -> node.handleTimeoutNowRequest(timeoutNow, done), done::sendResponse);
 
         } else {
             done.sendResponse(ErrorResponses.createError("Node " + context.getNodeName() + " abstains"));
         }
+    }
+
+    /**
+     * Raft requires votes regardless of the voter's configuration, which can be outdated. The library refuses the pre-vote of a
+     * candidate outside it, but stores nothing about a pre-vote, so it gets the request under the name of a member.
+     */
+    private Message handlePreVote(RequestVoteRequest request) {
+        if (isElectionDisabled()) {
+            // With an infinite timeout, the library takes the last leader to be alive.
+            return RequestVoteResponse.newBuilder()
+                    .setTerm(storage.getTerm())
+                    .setGranted(true)
+                    .build();
+        }
+        Configuration configuration = node.getCurrentConf();
+        return node.handlePreVoteRequest(
+                configuration.contains(PeerId.parsePeer(request.getServerId()))
+                        ? request
+                        : request.toBuilder()
+                                .setServerId(configuration.getPeers().get(0).toString())
+                                .build());
+    }
+
+    private static List<Position> listPositions(AppendEntriesRequest request) {
+        List<Position> positions = new ArrayList<>();
+        positions.add(Positions.of(request.getPrevLogTerm(), request.getPrevLogIndex()));
+        for (EntryMeta entry : request.getEntriesList()) {
+            positions.add(Positions.of(entry.getTerm(), request.getPrevLogIndex() + positions.size()));
+        }
+        return positions;
+    }
+
+    /** Stops the replica and returns false if a current leader with {@code leaderEntries} lacks a committed entry. */
+    public boolean checkLeaderLog(String leaderName, long leaderTerm, List<Position> leaderEntries) {
+        Position committedEntry = storage.getCommittedEntry();
+        if (leaderTerm < storage.getTerm()) return true; // The library rejects the request.
+        for (Position entry : leaderEntries) {
+            if (Positions.areInConflict(entry, committedEntry)) {
+                context.onFatalError()
+                        .accept(new CommittedEntryLostException("Group " + context.group() + ": entry "
+                                + Positions.format(committedEntry) + " is committed, but the leader " + leaderName
+                                + " has " + Positions.format(entry)));
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Calls {@code callback} on the event loop. */

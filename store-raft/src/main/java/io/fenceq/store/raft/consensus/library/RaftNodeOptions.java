@@ -15,7 +15,9 @@ import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.election.ElectionPolicy;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +38,12 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
     private final Supplier<SnapshotStorage> snapshotStorage;
     private final RaftRpcAdapter.RequestSender sender;
     private volatile @Nullable ElectionPolicy electionPolicy;
+    private volatile BooleanSupplier isElectionDisabled = () -> false;
 
     RaftNodeOptions(
             GroupContext context,
             GroupStorage storage,
+            List<String> members,
             Supplier<SnapshotStorage> snapshotStorage,
             ReplicationWindow window,
             RaftRpcAdapter.RequestSender sender) {
@@ -47,7 +51,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
         this.snapshotStorage = snapshotStorage;
         this.sender = sender;
         setServiceFactory(this);
-        setInitialConf(NodeNames.toConfiguration(context.identity().getInitialMembers()));
+        setInitialConf(NodeNames.toConfiguration(members)); // Applies only while the log is empty.
         setSnapshotUri("unused"); // Any value turns snapshots on.
         setSnapshotIntervalSecs(0); // LogRetention triggers them by size.
         setCatchupMargin(MAX_LAG_OF_NEW_MEMBER_ENTRIES);
@@ -87,8 +91,14 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
         this.electionPolicy = electionPolicy;
     }
 
+    /** Called after the last derivation of a timer. The timeout is infinite while {@code condition} holds. */
+    void disableElectionWhile(BooleanSupplier condition) {
+        isElectionDisabled = condition;
+    }
+
     @Override
     public int getElectionTimeoutMs() {
+        if (isElectionDisabled.getAsBoolean()) return Integer.MAX_VALUE;
         ElectionPolicy policy = electionPolicy;
         return policy == null
                 ? ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /**
@@ -47,13 +48,17 @@ public final class LogSegment implements Closeable {
         this.preallocatedBytes = file.size();
     }
 
+    static String formatFileName(long firstIndex) {
+        return String.format(Locale.ROOT, "%020d%s", firstIndex, FILE_SUFFIX);
+    }
+
     /** Turns {@code source}, whatever it contains, into an empty segment. It replaces one with the same first index. */
     static LogSegment createSegment(Disk disk, Path source, long firstIndex) throws IOException {
         long salt = RANDOM.nextLong();
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         header.putInt(0).putInt(Disk.FORMAT_VERSION).putLong(salt).putLong(firstIndex);
         header.putInt(0, Disk.computeCrc(header.slice(4, HEADER_BYTES - 4)));
-        Path path = source.resolveSibling(String.format("%020d%s", firstIndex, FILE_SUFFIX));
+        Path path = source.resolveSibling(formatFileName(firstIndex));
         FileChannel file =
                 FileChannel.open(source, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
@@ -206,6 +211,10 @@ public final class LogSegment implements Closeable {
 
     synchronized long getEndIndex() {
         return firstIndex + entryCount;
+    }
+
+    long getSalt() {
+        return salt;
     }
 
     long getFirstIndex() {

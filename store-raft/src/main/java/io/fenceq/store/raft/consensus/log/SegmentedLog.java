@@ -7,13 +7,19 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.common.IoAction;
+import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,7 +35,17 @@ public final class SegmentedLog implements LogStorage, Closeable {
     private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Receives the log's last entry after the fsync of an append, and before a removal of entries. */
+    public interface EndListener {
+        /** The term of {@code lastEntry} is 0 if the log does not have that entry. */
+        void recordLastEntry(Position lastEntry) throws IOException;
+    }
+
     private final Tuning tuning;
+    private final EndListener endListener;
+    private final SegmentManifest manifest;
+    private final List<LogSegment> unlistedSegments = new ArrayList<>();
+    private @Nullable String loss;
     private final Consumer<Throwable> onFatalError;
     private final String writeDescription;
     private final NavigableMap<Long, LogSegment> segmentsByFirstIndex = new ConcurrentSkipListMap<>();
@@ -47,15 +63,18 @@ public final class SegmentedLog implements LogStorage, Closeable {
     private volatile LogId lastId = new LogId(0, 0);
 
     /**
-     * Verifies every entry and drops a torn tail.
+     * Verifies every entry and drops a torn tail. Call {@link #finishRecovery} before the first write.
      *
      * @throws CorruptDataException if an entry that was fsynced is missing or corrupt
      */
-    public SegmentedLog(Path directory, Tuning tuning, Consumer<Throwable> onFatalError) throws IOException {
+    public SegmentedLog(Path directory, Tuning tuning, EndListener endListener, Consumer<Throwable> onFatalError)
+            throws IOException {
         this.tuning = tuning;
+        this.endListener = endListener;
         this.onFatalError = onFatalError;
         this.writeDescription = "Writing the log in " + directory;
         tuning.disk().createDirectory(directory);
+        this.manifest = new SegmentManifest(directory, tuning.disk());
         this.pool = new SegmentPool(directory, tuning, onFatalError);
         try {
             recoverSegments(directory);
@@ -69,14 +88,37 @@ public final class SegmentedLog implements LogStorage, Closeable {
         for (Path path : Disk.listFiles(directory)) {
             if (path.toString().endsWith(LogSegment.FILE_SUFFIX)) {
                 LogSegment segment = LogSegment.openSegment(tuning.disk(), path);
-                segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
+                if (manifest.includesSegment(segment)) {
+                    segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
+                } else {
+                    unlistedSegments.add(segment);
+                }
             }
         }
+        loss = manifest.findLoss(segmentsByFirstIndex);
         lastId = new LogId(getFirstLogIndex() - 1, 0);
         for (LogSegment segment : segmentsByFirstIndex.values()) {
             Long endIndex = segmentsByFirstIndex.higherKey(segment.getFirstIndex());
             segment.recoverEntries(endIndex == null ? Long.MAX_VALUE : endIndex, this::recordDurableEntry);
         }
+    }
+
+    /** Makes the next open accept the segments that exist. */
+    public static void deleteManifest(Path directory) throws IOException {
+        Files.deleteIfExists(directory.resolve(SegmentManifest.FILE_NAME));
+    }
+
+    /** Describes a file that was missing or shortened at the start although the rest is readable, or returns null. */
+    public @Nullable String findLoss() {
+        return loss;
+    }
+
+    /** Accepts the remaining segments as the whole log, which erases the evidence of {@link #findLoss}. */
+    public void finishRecovery() throws IOException {
+        manifest.saveSegments(segmentsByFirstIndex.values());
+        unlistedSegments.forEach(pool::recycleSegment);
+        unlistedSegments.clear();
+        pool.awaitPendingRemovals();
     }
 
     private void recordDurableEntry(LogEntry entry) {
@@ -183,16 +225,20 @@ public final class SegmentedLog implements LogStorage, Closeable {
             segment = startSegment(firstIndex);
         }
         segment.appendEntries(entries, writeBuffer);
+        LogId newLastId = entries.get(entries.size() - 1).getId();
+        endListener.recordLastEntry(Positions.of(newLastId.getTerm(), newLastId.getIndex()));
         recentEntries.addEntries(entries);
         entries.forEach(this::recordDurableEntry);
     }
 
     private LogSegment startSegment(long firstIndex) throws IOException {
+        manifest.saveSegments(segmentsByFirstIndex.headMap(firstIndex).values());
         LogSegment segment = LogSegment.createSegment(tuning.disk(), pool.takeFile(), firstIndex);
         LogSegment replacedSegment = segmentsByFirstIndex.put(firstIndex, segment);
         if (replacedSegment != null) {
             replacedSegment.close();
         }
+        manifest.saveSegments(segmentsByFirstIndex.values());
         writableSegment = segment;
         return segment;
     }
@@ -204,11 +250,11 @@ public final class SegmentedLog implements LogStorage, Closeable {
             return reset(firstIndexKept);
         }
         Long firstKeptSegment = segmentsByFirstIndex.floorKey(firstIndexKept);
-        if (firstKeptSegment != null) {
-            removeSegments(segmentsByFirstIndex.headMap(firstKeptSegment, false));
-            configurationsByIndex.headMap(firstKeptSegment).clear();
-        }
-        return true;
+        return firstKeptSegment == null
+                || runWrite(() -> {
+                    removeSegments(segmentsByFirstIndex.headMap(firstKeptSegment, false));
+                    configurationsByIndex.headMap(firstKeptSegment).clear();
+                });
     }
 
     @Override
@@ -233,14 +279,17 @@ public final class SegmentedLog implements LogStorage, Closeable {
         });
     }
 
-    /** Removes the newest segment first, so that a crash leaves a prefix of the log. */
-    private void removeSuffix(NavigableMap<Long, LogSegment> segments) {
+    /** Requires that {@code lastId} is already lowered. */
+    private void removeSuffix(NavigableMap<Long, LogSegment> segments) throws IOException {
+        endListener.recordLastEntry(Positions.of(lastId.getTerm(), lastId.getIndex()));
         recentEntries.clear();
-        removeSegments(segments.descendingMap());
+        removeSegments(segments);
         pool.awaitPendingRemovals();
     }
 
-    private void removeSegments(NavigableMap<Long, LogSegment> segments) {
+    private void removeSegments(NavigableMap<Long, LogSegment> segments) throws IOException {
+        manifest.saveSegments(Maps.filterKeys(segmentsByFirstIndex, index -> !segments.containsKey(index))
+                .values());
         while (!segments.isEmpty()) {
             pool.recycleSegment(segments.pollFirstEntry().getValue());
         }
@@ -257,7 +306,7 @@ public final class SegmentedLog implements LogStorage, Closeable {
     @Override
     public void close() throws IOException {
         pool.close();
-        for (LogSegment segment : segmentsByFirstIndex.values()) {
+        for (LogSegment segment : Iterables.concat(segmentsByFirstIndex.values(), unlistedSegments)) {
             segment.close();
         }
     }

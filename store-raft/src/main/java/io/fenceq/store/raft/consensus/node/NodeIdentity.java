@@ -8,6 +8,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.store.raft.consensus.SettingsMismatchException;
 import io.fenceq.store.raft.consensus.disk.CorruptDataException;
 import io.fenceq.store.raft.consensus.disk.Disk;
+import io.fenceq.store.raft.consensus.disk.FileIdentity;
 import io.fenceq.store.raft.consensus.members.Zones;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,7 +19,6 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +39,8 @@ public final class NodeIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
     private static final String RECORD_FILE = "node";
     private static final String MARKER_PREFIX = "marker-";
+    /** Releases up to 0.4.0 use only {@link #MARKER_PREFIX}. */
+    private static final String VERSION_2_MARKER_PREFIX = MARKER_PREFIX + "v2-";
 
     private final ConsensusOptions options;
     private final Path directory;
@@ -128,29 +130,35 @@ public final class NodeIdentity {
     public boolean isCopiedDirectory() throws IOException {
         Path marker = directory.resolve(record.getMarkerName());
         return !record.getMarkerName().isEmpty()
-                && !(Files.exists(marker) && readFileIdentity(marker).equals(record.getMarkerIdentity()));
+                && !FileIdentity.hasIdentity(marker, record.getMarkerIdentity()::equals);
+    }
+
+    /** Returns whether the release of the last start maintained each group's segment list and progress marker. */
+    public boolean hasProgressMarkers() {
+        return record.getMarkerName().startsWith(VERSION_2_MARKER_PREFIX);
+    }
+
+    /** Returns whether this node was the only initial member, and has lost its data since. */
+    public boolean isEmptiedInitialMember() {
+        return record.getIsClusterAdopted() && getInitialMembers().equals(List.of(options.nodeName()));
     }
 
     /** Replaces the marker file. A crash at any step leaves a record that matches its marker. */
     public synchronized void renewMarker() throws IOException {
-        Path marker = directory.resolve(MARKER_PREFIX + UUID.randomUUID());
+        Path marker = directory.resolve(VERSION_2_MARKER_PREFIX + UUID.randomUUID());
         try (FileChannel file = FileChannel.open(marker, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             file.force(true);
         }
         disk.syncDirectory(directory);
         saveRecord(record.toBuilder()
                 .setMarkerName(marker.getFileName().toString())
-                .setMarkerIdentity(readFileIdentity(marker))
+                .setMarkerIdentity(FileIdentity.readIdentity(marker))
                 .build());
         for (Path path : Disk.listFiles(directory)) {
             if (path.getFileName().toString().startsWith(MARKER_PREFIX) && !path.equals(marker)) {
                 Files.delete(path);
             }
         }
-    }
-
-    private static String readFileIdentity(Path path) throws IOException {
-        return new TreeMap<>(Files.readAttributes(path, "unix:ino,ctime")).toString();
     }
 
     public StatusResponse.Builder createStatus() {
@@ -170,7 +178,7 @@ public final class NodeIdentity {
         for (StatusResponse status : statusByPeer.values()) {
             if (status.hasCluster()) {
                 checkSettings(status.getCluster());
-                joinCluster(status.getCluster());
+                joinCluster(status.getCluster(), /* isAdopted= */ true);
                 return;
             }
         }
@@ -197,13 +205,18 @@ public final class NodeIdentity {
                         + describeSettings(proposedCluster) + " and peers " + members);
             }
         }
-        joinCluster(proposedCluster.toBuilder()
-                .setClusterId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
-                .build());
+        joinCluster(
+                proposedCluster.toBuilder()
+                        .setClusterId(new SecureRandom().nextLong(1, Long.MAX_VALUE))
+                        .build(),
+                /* isAdopted= */ false);
     }
 
-    private void joinCluster(ClusterIdentity cluster) throws IOException {
-        saveRecord(record.toBuilder().setCluster(cluster).build());
+    private void joinCluster(ClusterIdentity cluster, boolean isAdopted) throws IOException {
+        saveRecord(record.toBuilder()
+                .setCluster(cluster)
+                .setIsClusterAdopted(isAdopted)
+                .build());
         LOG.info("Node {} belongs to cluster {}", options.nodeName(), cluster.getClusterId());
         clusterIdFuture.complete(cluster.getClusterId());
     }

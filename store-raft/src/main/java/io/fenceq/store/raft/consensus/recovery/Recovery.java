@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
+import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -20,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Decides when this replica may take part in Raft and when it may vote.
  *
  * <p>Raft assumes that a replica keeps what it has acknowledged. A replica is suspect if its directory is empty, copied
- * or damaged, or if a peer saw it further ahead than its disk is now. A suspect replica stays silent until it has a
+ * or damaged, or if its own records or a peer saw it further ahead than its disk is now. A suspect replica stays silent until it has a
  * {@link Survey}. It then accepts entries, but does not campaign or serve, and votes for no log that ends before the
  * survey's floor, until its own log reaches that floor. If a majority has lost its data, it waits for an operator
  * instead. See journal/raft-recovery.md.
@@ -47,6 +50,14 @@ public final class Recovery {
 
     private Position voteFloor = Positions.ZERO;
     private Position lastSentEntry = Positions.ZERO;
+    /** From each peer's last answer, also if it has stopped answering. */
+    private final Map<String, Position> lastEntryByPeer = new HashMap<>();
+    /** The last entry that an intact member currently reports as committed. */
+    private volatile Position peerCommittedEntry = Positions.ZERO;
+
+    private volatile List<String> surveyedMembers = List.of();
+    /** Set when a loss is reported, because the other replicas can extend the log before this one is admitted. */
+    private boolean hasStateOfLostEntries;
 
     /** What remains, while this replica waits for an operator to accept the loss of a majority. */
     private volatile @Nullable String majorityLoss;
@@ -90,8 +101,20 @@ public final class Recovery {
         return finding;
     }
 
+    /** Even an intact replica can lack a committed entry that it has acknowledged, after a block-level rollback. */
     public boolean canVoteFor(Position candidateLastEntry) {
-        return isIntact() || !Positions.isBefore(candidateLastEntry, voteFloor);
+        return !Positions.isBefore(candidateLastEntry, peerCommittedEntry)
+                && (isIntact() || !Positions.isBefore(candidateLastEntry, voteFloor));
+    }
+
+    /** May be called on any thread. */
+    public boolean canCampaign(Position lastEntry) {
+        return isIntact() && canVoteFor(lastEntry);
+    }
+
+    /** Returns the members by an admitted replica's log or, while that may be outdated, by its survey. May be called on any thread. */
+    public List<String> getMembers() {
+        return isIntact() ? storage.createStatus().getMembersList() : surveyedMembers;
     }
 
     /** A follower can acknowledge an entry before its leader has stored it, so a survey must cover sent entries too. */
@@ -127,6 +150,7 @@ public final class Recovery {
 
     /** Call it after each tick and each status, once the node belongs to a cluster. An exception must stop the replica. */
     public void evaluateStatuses() throws IOException {
+        recordPeerEntries();
         VoteState votes = storage.findVotes();
         if (votes != null) {
             checkWitnesses(votes);
@@ -138,6 +162,16 @@ public final class Recovery {
         } else if (!isAdmitted && (tickCount >= WITNESS_TIMEOUT_TICKS || poller.haveReachablePeersAnswered())) {
             admitReplica();
         }
+    }
+
+    private void recordPeerEntries() {
+        Map<String, GroupStatus> statusByPeer = poller.getStatuses();
+        statusByPeer.forEach((name, status) -> lastEntryByPeer.put(name, status.getLastEntry()));
+        peerCommittedEntry = storage.createStatus().getMembersList().stream()
+                .map(name -> statusByPeer.getOrDefault(name, GroupStatus.getDefaultInstance()))
+                .filter(status -> status.getCondition() == Condition.INTACT)
+                .map(GroupStatus::getCommittedEntry)
+                .reduce(Positions.ZERO, Positions::max);
     }
 
     private void adoptPeerState(VoteState votes) throws IOException {
@@ -157,7 +191,10 @@ public final class Recovery {
                     && Positions.isBefore(storage.createStatus().getDurableProgress(), witnessed)) {
                 votes.setIntact(false);
             }
-            if (unchallengedProgress != null && Positions.isBefore(unchallengedProgress, witnessed)) {
+            if (unchallengedProgress == null) {
+                // The lost disk can have had entries that were never committed, which the recovered log will not reach.
+                votes.raiseLostProgress(witnessed);
+            } else if (Positions.isBefore(Positions.max(unchallengedProgress, votes.getLostProgress()), witnessed)) {
                 String finding = "the disk was rolled back to " + Positions.format(unchallengedProgress) + ", but "
                         + peer.getKey() + " saw it at " + Positions.format(witnessed);
                 unchallengedProgress = null;
@@ -179,14 +216,15 @@ public final class Recovery {
             poller.startNewRound();
             return;
         }
-        VoteState savedVotes = storage.findVotes();
-        if (survey != null && savedVotes != null) savedVotes.raiseMinEpoch(survey.minEpoch());
+        boolean isAdmissionDue = survey != null && !isAdmitted;
         if (survey != null && !isAdmitted) {
-            admitSuspectReplica(survey);
+            adoptSurvey(survey);
         } else if (survey != null && Positions.isBefore(survey.voteFloor(), voteFloor)) {
             voteFloor = survey.voteFloor(); // The old floor was an uncommitted entry that its leader has lost.
         }
-        if (isAdmitted && !Positions.isBefore(storage.createStatus().getLastEntry(), voteFloor)) {
+        if (survey != null) requireNonNull(storage.findVotes()).raiseMinEpoch(survey.minEpoch());
+        if ((isAdmitted || isAdmissionDue)
+                && !Positions.isBefore(storage.createStatus().getLastEntry(), voteFloor)) {
             VoteState votes = requireNonNull(storage.findVotes());
             if (survey != null && survey.isEveryReplicaACopy()) {
                 votes.resumeAsCopy();
@@ -199,6 +237,8 @@ public final class Recovery {
                     group,
                     Positions.format(voteFloor));
         }
+        // Only now, because the only member of a group elects itself as soon as it starts.
+        if (isAdmissionDue) admitReplica();
     }
 
     /** Returns null while too few peers have answered, or an operator must accept the loss of a majority. */
@@ -206,11 +246,14 @@ public final class Recovery {
         Map<String, GroupStatus> statusByNode = new TreeMap<>(poller.getStatuses());
         statusByNode.put(nodeName, createOwnStatus().build());
         Survey survey = Survey.evaluateStatuses(nodeName, statusByNode);
-        if (survey == null || !survey.isMajorityLost() || isLossAccepted) {
+        if (survey != null && mayMissLongerLog(survey)) survey = null;
+        if (survey == null || !needsOperator(survey) || isLossAccepted) {
             majorityLoss = null;
             return survey;
         }
         if (!isAdmitted) {
+            hasStateOfLostEntries |= Positions.endsBefore(
+                    survey.voteFloor(), storage.createStatus().getStateEntry());
             majorityLoss = "a majority of group " + group
                     + " has lost its data or runs on copies of unknown age, and the longest log ends at "
                     + Positions.format(survey.voteFloor());
@@ -218,9 +261,48 @@ public final class Recovery {
         return null;
     }
 
-    private void admitSuspectReplica(Survey survey) throws IOException {
+    /** Without intact members, a survey can rest on an outdated configuration that lacks the peer with the longest log. */
+    private boolean mayMissLongerLog(Survey survey) {
+        if (!survey.isMajorityLost() && !survey.isEveryReplicaACopy()) return false;
+        // Members that this replica does not know need time to connect to it.
+        if (isOnlyMember(survey.members()) && tickCount < WITNESS_TIMEOUT_TICKS) return true;
+        return lastEntryByPeer.entrySet().stream()
+                .anyMatch(peer -> !poller.getStatuses().containsKey(peer.getKey())
+                        && Positions.isBefore(survey.voteFloor(), peer.getValue()));
+    }
+
+    /** A copy of the only member can predate the addition of the peers that have not answered. */
+    private boolean needsOperator(Survey survey) {
+        return survey.isMajorityLost()
+                || (survey.isEveryReplicaACopy() && isOnlyMember(survey.members()) && !poller.haveAllPeersAnswered());
+    }
+
+    private boolean isOnlyMember(List<String> members) {
+        return members.equals(List.of(nodeName));
+    }
+
+    /** Returns whether the state has entries that the group has lost, and has therefore been discarded. */
+    private boolean discardStateBeyondLogs(Position stateEntry, Survey survey) throws IOException {
+        if (!hasStateOfLostEntries && !Positions.endsBefore(survey.voteFloor(), stateEntry)) return false;
+        String finding =
+                "the state has applied entry " + Positions.format(stateEntry) + ", which is in no replica's log";
+        if (!hasStateOfLostEntries && !isLossAccepted && !survey.isEveryReplicaACopy()) {
+            throw new CommittedEntryLostException(finding);
+        }
+        LOG.warn("Group {}: {}. The state is discarded and rebuilt", group, finding);
+        storage.discardState();
+        return true;
+    }
+
+    private void adoptSurvey(Survey survey) throws IOException {
+        GroupStatus own = storage.createStatus().build();
+        boolean isStateBeyondLogs = discardStateBeyondLogs(own.getStateEntry(), survey);
+        // The Raft library elects the only member of a log's last configuration at its start, without a condition.
+        boolean wouldElectItself = isOnlyMember(own.getMembersList())
+                && own.getLastEntry().getIndex() > 0
+                && Positions.isBefore(own.getLastEntry(), survey.voteFloor());
         VoteState votes = storage.findVotes();
-        if (votes == null) {
+        if (votes == null || wouldElectItself || (isStateBeyondLogs && own.getSnapshotIndex() > 0)) {
             votes = storage.discardFiles();
             adoptPeerState(votes);
         }
@@ -233,7 +315,7 @@ public final class Recovery {
         }
         votes.abstainThroughTerm(survey.maxTerm());
         voteFloor = survey.voteFloor();
-        admitReplica();
+        surveyedMembers = survey.members();
     }
 
     private void admitReplica() {

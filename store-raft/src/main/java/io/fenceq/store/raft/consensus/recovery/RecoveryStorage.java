@@ -13,6 +13,9 @@ public interface RecoveryStorage {
     /** Returns the condition, the positions and the members. */
     GroupStatus.Builder createStatus();
 
-    /** Replaces the damaged files with those of an empty replica. */
+    /** Replaces the log, the vote and the snapshot with those of an empty replica. */
     VoteState discardFiles() throws IOException;
+
+    /** Replaces the state with an empty one. */
+    void discardState() throws IOException;
 }

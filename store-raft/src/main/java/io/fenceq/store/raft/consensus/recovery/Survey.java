@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus.recovery;
 
+import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
@@ -20,13 +21,24 @@ import org.jspecify.annotations.Nullable;
  * @param isMajorityLost whether so many replicas may have lost data that no log may hold all confirmed writes
  * @param isEveryReplicaACopy whether the group looks as it does after all of its volumes were moved
  * @param minEpoch the highest epoch that the copies propose if every replica is one, and otherwise 0
+ * @param members the configuration at {@code voteFloor}
  */
-record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost, boolean isEveryReplicaACopy, long minEpoch) {
+record Survey(
+        long maxTerm,
+        Position voteFloor,
+        boolean isMajorityLost,
+        boolean isEveryReplicaACopy,
+        long minEpoch,
+        List<String> members) {
+    /** Skips the terms that lost replicas can have used, so that a term and an index still identify one entry. */
+    private static final long TERM_GAP_AFTER_LOSS = 1_000_000;
+
     /**
      * Returns null unless the answers cover every quorum that the replica can have been part of: they come from enough
-     * intact replicas to intersect each majority, or from all replicas with every log readable. A leader that has
+     * intact replicas to intersect each majority, or from all replicas. A leader that has
      * not answered could still count a forgotten acknowledgment, so unless all replicas answer, the latest leader must.
-     * If every replica is a copy, each must also have proposed its minimum epoch.
+     * If every replica is a copy, each must also have proposed its minimum epoch. If a replica is damaged, another must
+     * have an entry, so that no recovery replaces the only data with none.
      *
      * @param statusByNode the answers, the replica's own status included
      */
@@ -39,6 +51,19 @@ record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost, boolean 
         }
         List<String> members = Stream.concat(newest.getMembersList().stream(), newest.getOldMembersList().stream())
                 .toList();
+        boolean hasLostQuorum = hasLostQuorum(newest.getMembersList(), statusByNode)
+                || hasLostQuorum(newest.getOldMembersList(), statusByNode);
+        if (hasLostQuorum && lacksUsableState(newest)) {
+            return evaluateStatuses(
+                    nodeName,
+                    Maps.transformValues(
+                            statusByNode, status -> status.equals(newest) ? convertToDamaged(status) : status));
+        }
+        if (newest.getLastEntry().getIndex() == 0
+                && members.stream()
+                        .anyMatch(name -> getStatus(name, statusByNode).getCondition() == Condition.DAMAGED)) {
+            return null;
+        }
         boolean haveAllAnswered = statusByNode.keySet().containsAll(members);
         if (!haveAllAnswered && !hasLatestLeaderAnswered(members, statusByNode)) return null;
         long maxTerm = statusByNode.values().stream()
@@ -61,11 +86,26 @@ record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost, boolean 
         // Empty logs alone do not show that the group is new: its first members may have been replaced and emptied.
         boolean hasHistory = newest.getLastEntry().getIndex() > 0
                 || statusByNode.values().stream().anyMatch(GroupStatus::getKnowsOfEntries);
-        boolean isMajorityLost = hasHistory
-                && !isEveryReplicaACopy
-                && (hasLostQuorum(newest.getMembersList(), statusByNode)
-                        || hasLostQuorum(newest.getOldMembersList(), statusByNode));
-        return new Survey(maxTerm, newest.getLastEntry(), isMajorityLost, isEveryReplicaACopy, minEpoch);
+        boolean isMajorityLost = hasHistory && !isEveryReplicaACopy && hasLostQuorum;
+        if (isMajorityLost || isEveryReplicaACopy) {
+            maxTerm = Math.max(maxTerm, newest.getLastEntry().getTerm() + TERM_GAP_AFTER_LOSS);
+        }
+        return new Survey(
+                maxTerm, newest.getLastEntry(), isMajorityLost, isEveryReplicaACopy, minEpoch, newest.getMembersList());
+    }
+
+    /** A state beyond the longest log is invalid, and only a log that was never truncated can rebuild it. */
+    private static boolean lacksUsableState(GroupStatus newest) {
+        return newest.getSnapshotIndex() > 0 && Positions.endsBefore(newest.getLastEntry(), newest.getStateEntry());
+    }
+
+    private static GroupStatus convertToDamaged(GroupStatus status) {
+        return status.toBuilder()
+                .setCondition(Condition.DAMAGED)
+                .clearLastEntry()
+                .clearMembers()
+                .clearIsCopy()
+                .build();
     }
 
     static GroupStatus findNewestStatus(Collection<GroupStatus> statuses) {
@@ -92,8 +132,7 @@ record Survey(long maxTerm, Position voteFloor, boolean isMajorityLost, boolean 
                 .toList();
         int intactCount = Collections.frequency(conditions, Condition.INTACT);
         int quorum = members.size() / 2 + 1;
-        return intactCount > members.size() - quorum
-                || intactCount + Collections.frequency(conditions, Condition.SUSPECT) == members.size();
+        return intactCount > members.size() - quorum || !conditions.contains(Condition.CONDITION_UNSPECIFIED);
     }
 
     /** A copy counts as lost, because nothing on its disk tells how old it is. */

@@ -24,6 +24,10 @@ public final class VoteState {
         this.writer = writer;
     }
 
+    public VoteRecord getRecord() {
+        return vote;
+    }
+
     public long getTerm() {
         return vote.getTerm();
     }
@@ -34,6 +38,9 @@ public final class VoteState {
     }
 
     public void setTermAndVote(long term, String candidateName) throws IOException {
+        if (candidateName.equals(nodeName) && !isIntact()) {
+            throw new IOException("a suspect replica must not vote for itself: term=" + term);
+        }
         updateVote(builder -> builder.setIsResumedCopy(builder.getIsResumedCopy() && term == builder.getTerm())
                 .setTerm(term)
                 .setVotedFor(candidateName));
@@ -49,6 +56,23 @@ public final class VoteState {
 
     void setIntact(boolean isIntact) throws IOException {
         updateVote(builder -> builder.setIsIntact(isIntact).clearIsCopy().clearIsResumedCopy());
+    }
+
+    /** Does nothing if the replica is already suspect, so a copy remains a copy. */
+    public void markAsSuspect() throws IOException {
+        if (isIntact()) setIntact(false);
+    }
+
+    public void setCheckpointIndex(long index) throws IOException {
+        if (index != vote.getCheckpointIndex()) updateVote(builder -> builder.setCheckpointIndex(index));
+    }
+
+    Position getLostProgress() {
+        return vote.getLostProgress();
+    }
+
+    void raiseLostProgress(Position progress) throws IOException {
+        if (Positions.isBefore(getLostProgress(), progress)) updateVote(builder -> builder.setLostProgress(progress));
     }
 
     /** Makes the replica intact after a survey in which every replica was a copy. */

@@ -10,6 +10,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.NodeNames;
+import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.consensus.catchup.LogView;
 import io.fenceq.store.raft.consensus.common.IoAction;
 import io.fenceq.store.raft.consensus.common.Positions;
@@ -23,9 +24,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Everything that Raft keeps on disk for one group: the log, the term and vote, and the last snapshot's position. */
 public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupStorage.class);
+    private static final String PROGRESS_DIRECTORY = "progress";
     private static final String VOTE_FILE = "vote";
     private static final String SNAPSHOT_FILE = "snapshot";
     private static final String LOG_DIRECTORY = "log";
@@ -34,32 +41,130 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     private final Path directory;
     private final SegmentedLog log;
     private final VoteState votes;
+    private final ProgressMarker progressMarker;
     private volatile SnapshotMeta snapshot;
+    private volatile Position committedEntry = Positions.ZERO;
 
-    /** Throws {@link CorruptDataException} if the files are damaged, or cannot restore a state at {@code appliedIndex}. */
-    GroupStorage(GroupContext context, long appliedIndex) throws IOException {
+    /**
+     * Makes the replica suspect unless the files reach as far as its earlier processes have recorded.
+     *
+     * @throws CorruptDataException if the files are damaged, or cannot restore a state at {@code appliedIndex}
+     */
+    GroupStorage(GroupContext context, long appliedIndex, StatePosition state) throws IOException {
         this.context = context;
         this.directory = context.getDirectory();
+        Disk disk = context.tuning().disk();
+        if (!context.identity().hasProgressMarkers()) {
+            SegmentedLog.deleteManifest(directory.resolve(LOG_DIRECTORY));
+            Disk.deleteDirectory(directory.resolve(PROGRESS_DIRECTORY));
+        }
+        progressMarker = new ProgressMarker(directory.resolve(PROGRESS_DIRECTORY), disk);
+        ProgressMarker.Progress progress = progressMarker.findProgress();
         Path voteFile = directory.resolve(VOTE_FILE);
-        VoteRecord savedVote = Objects.requireNonNullElse(
-                Disk.readRecord(voteFile, VoteRecord.parser()), VoteRecord.getDefaultInstance());
+        VoteRecord savedVote = Disk.readRecord(voteFile, VoteRecord.parser());
         votes = new VoteState(
-                context.getNodeName(),
-                savedVote,
-                vote -> context.tuning().disk().writeRecord(voteFile, vote));
+                context.getNodeName(), Objects.requireNonNullElse(savedVote, VoteRecord.getDefaultInstance()), vote -> {
+                    disk.writeRecord(voteFile, vote);
+                    progressMarker.recordVote(vote);
+                });
+        boolean isProgressExpected = savedVote != null && context.identity().hasProgressMarkers();
+        if (context.identity().isCopiedDirectory() || (isProgressExpected && progress == null)) {
+            LOG.warn(
+                    "Group {}: the data directory is a copy or lacks its marker, so it may be out of date",
+                    context.group());
+            votes.markAsCopy();
+        }
         snapshot = Objects.requireNonNullElse(
                 Disk.readRecord(
                         directory.resolve(SNAPSHOT_FILE),
                         SnapshotMeta.getDefaultInstance().getParserForType()),
                 SnapshotMeta.getDefaultInstance());
-        log = new SegmentedLog(directory.resolve(LOG_DIRECTORY), context.tuning(), context.onFatalError());
+        log = new SegmentedLog(
+                directory.resolve(LOG_DIRECTORY),
+                context.tuning(),
+                lastEntry -> progressMarker.recordLastEntry(lastEntry, committedEntry),
+                context.onFatalError());
+        try {
+            checkState(appliedIndex, state.lastEntry());
+            finishRecovery(progress, state);
+        } catch (IOException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    private void checkState(long appliedIndex, Position stateEntry) throws CorruptDataException {
+        Position lastEntry = getLastEntry();
+        Position logEntry = getEntryPosition(Math.min(stateEntry.getIndex(), lastEntry.getIndex()));
+        // A log that ends before the state can have uncommitted entries that a checkpoint was about to replace.
+        if (!Positions.isBefore(lastEntry, stateEntry) && Positions.areInConflict(logEntry, stateEntry)) {
+            throw new ConflictingStateException("The state has applied entry " + Positions.format(stateEntry)
+                    + ", but the log in " + directory + " has " + Positions.format(logEntry));
+        }
         long snapshotIndex = snapshot.getLastIncludedIndex();
         if (appliedIndex < snapshotIndex || snapshotIndex < log.getFirstLogIndex() - 1) {
-            log.close();
             throw new CorruptDataException("Entries are missing in " + directory + ": the state is at index "
                     + appliedIndex + ", the snapshot at " + snapshotIndex + ", and the log starts at "
                     + log.getFirstLogIndex());
         }
+    }
+
+    /** Saves any suspicion before it overwrites the evidence. */
+    private void finishRecovery(ProgressMarker.@Nullable Progress progress, StatePosition state) throws IOException {
+        long checkpointIndex = Math.min(votes.getRecord().getCheckpointIndex(), state.storedIndex());
+        saveCheckpointIndex(checkpointIndex);
+        String loss = progress == null ? null : findLoss(progress);
+        if (loss == null
+                && state.storedIndex()
+                        > Math.max(checkpointIndex, getLastEntry().getIndex())) {
+            loss = "the state has applied entry " + Positions.format(state.lastEntry()) + ", but the log in "
+                    + directory + " ends at " + Positions.format(getLastEntry());
+        }
+        if (loss != null) {
+            LOG.error("Group {}: {}. This replica is suspect until it has caught up", context.group(), loss);
+            votes.markAsSuspect();
+        }
+        committedEntry = Stream.of(
+                        state.lastEntry(),
+                        getEntryPosition(getSnapshotIndex()),
+                        progress == null ? Positions.ZERO : progress.committedEntry())
+                .filter(entry -> entry.getTerm() > 0 && entry.equals(getEntryPosition(entry.getIndex())))
+                .reduce(Positions.ZERO, Positions::max);
+        log.finishRecovery();
+        progressMarker.saveProgress(new ProgressMarker.Progress(
+                ProgressMarker.computeVoteSequence(votes.getRecord()), getLastEntry(), committedEntry));
+    }
+
+    private @Nullable String findLoss(ProgressMarker.Progress progress) {
+        if (log.findLoss() != null) return log.findLoss();
+        if (ProgressMarker.computeVoteSequence(votes.getRecord()) < progress.voteSequence()) {
+            return directory.resolve(VOTE_FILE) + " is missing or outdated";
+        }
+        LogId lastId = log.getLastId();
+        Position lastEntry = Positions.max(getLastEntry(), Positions.of(lastId.getTerm(), lastId.getIndex()));
+        return Positions.isBefore(lastEntry, progress.lastEntry())
+                ? "the log in " + directory + " ends at " + Positions.format(lastEntry) + ", but had reached "
+                        + Positions.format(progress.lastEntry())
+                : null;
+    }
+
+    /** The term is 0 if neither the log nor the snapshot has it. */
+    private Position getEntryPosition(long index) {
+        return Positions.of(index == getSnapshotIndex() ? snapshot.getLastIncludedTerm() : log.getTerm(index), index);
+    }
+
+    /** Returns the last entry that this replica knows to be committed. */
+    public Position getCommittedEntry() {
+        return committedEntry;
+    }
+
+    /** Does not wait for the disk. The next append or {@link #saveCommittedEntry} keeps the value for later processes. */
+    public void recordCommittedEntry(Position entry) {
+        if (Positions.isBefore(committedEntry, entry)) committedEntry = entry;
+    }
+
+    public void saveCommittedEntry() throws IOException {
+        progressMarker.recordCommittedEntry(committedEntry);
     }
 
     /** Deletes the files of a damaged group. Without its vote file, whatever a crash leaves behind is suspect. */
@@ -80,6 +185,11 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     @Override
     public SnapshotMeta getSnapshot() {
         return snapshot;
+    }
+
+    /** Lets later processes accept a state that is ahead of the log up to {@code index}. */
+    public void saveCheckpointIndex(long index) throws IOException {
+        votes.setCheckpointIndex(index);
     }
 
     /** Requires that the state machine is durable up to the index of {@code newSnapshot}. */
@@ -118,7 +228,10 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
 
     /** Returns the condition, the positions and the members, sorted by name. */
     public GroupStatus.Builder createStatus() {
-        GroupStatus.Builder status = votes.createStatus(getLastEntry()).setSnapshotIndex(getSnapshotIndex());
+        GroupStatus.Builder status = votes.createStatus(getLastEntry())
+                .setSnapshotIndex(getSnapshotIndex())
+                .setCommittedEntry(committedEntry);
+        if (context.identity().isEmptiedInitialMember()) status.setKnowsOfEntries(true);
         ConfigurationEntry configuration = log.findLastConfiguration();
         SnapshotMeta lastSnapshot = snapshot;
         if (configuration != null && configuration.getId().getIndex() > lastSnapshot.getLastIncludedIndex()) {

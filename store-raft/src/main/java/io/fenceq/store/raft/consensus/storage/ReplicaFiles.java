@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
+import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.disk.CorruptDataException;
 import io.fenceq.store.raft.consensus.node.GroupContext;
@@ -23,25 +24,21 @@ public final class ReplicaFiles implements RecoveryStorage, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
 
     private final GroupContext context;
-    private final long appliedIndex;
+    private final ReplicatedStateMachine<?> stateMachine;
+    private volatile Position stateEntry;
+    private boolean isStateConflicting;
 
     /** Null while the files are damaged. */
     private volatile @Nullable GroupStorage storage;
 
-    public ReplicaFiles(GroupContext context, long appliedIndex) throws IOException {
+    public ReplicaFiles(GroupContext context, ReplicatedStateMachine<?> stateMachine) throws IOException {
         this.context = context;
-        this.appliedIndex = appliedIndex;
-        boolean isCopy = context.identity().isCopiedDirectory();
+        this.stateMachine = stateMachine;
+        stateEntry = stateMachine.getPosition().lastEntry();
         try {
-            GroupStorage opened = new GroupStorage(context, appliedIndex);
-            storage = opened;
-            if (isCopy) {
-                LOG.warn(
-                        "Group {}: the data directory is a copy or lacks its marker, so it may be out of date",
-                        context.group());
-                opened.getVotes().markAsCopy();
-            }
+            storage = new GroupStorage(context, stateMachine.getAppliedIndex(), stateMachine.getPosition());
         } catch (CorruptDataException e) {
+            isStateConflicting = e instanceof ConflictingStateException;
             LOG.error("Group {}: {}. The log will be restored from intact replicas", context.group(), e.getMessage());
         }
     }
@@ -60,7 +57,9 @@ public final class ReplicaFiles implements RecoveryStorage, Closeable {
     @Override
     public GroupStatus.Builder createStatus() {
         GroupStorage current = storage;
-        return current == null ? GroupStatus.newBuilder().setCondition(Condition.DAMAGED) : current.createStatus();
+        GroupStatus.Builder status =
+                current == null ? GroupStatus.newBuilder().setCondition(Condition.DAMAGED) : current.createStatus();
+        return status.setStateEntry(stateEntry);
     }
 
     public Position getDurableProgress() {
@@ -83,9 +82,18 @@ public final class ReplicaFiles implements RecoveryStorage, Closeable {
     }
 
     @Override
+    public void discardState() throws IOException {
+        stateMachine.discardState();
+        stateEntry = Positions.ZERO;
+        isStateConflicting = false;
+    }
+
+    @Override
     public VoteState discardFiles() throws IOException {
+        if (isStateConflicting) discardState();
+        close();
         GroupStorage.deleteFiles(context);
-        storage = new GroupStorage(context, appliedIndex);
+        storage = new GroupStorage(context, stateMachine.getAppliedIndex(), stateMachine.getPosition());
         return getStorage().getVotes();
     }
 

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
+import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.consensus.common.IoAction;
+import io.fenceq.store.raft.consensus.common.Positions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,6 +32,7 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
     private final List<Long> values = new ArrayList<>();
     private int finishedValueCount;
     private long appliedIndex;
+    private StatePosition position = StatePosition.ZERO;
     private int restoreCount;
 
     ListStateMachine(Path directory) throws IOException {
@@ -54,6 +57,25 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
     @Override
     public synchronized long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    @Override
+    public synchronized StatePosition getPosition() {
+        return position;
+    }
+
+    @Override
+    public synchronized void setPosition(StatePosition newPosition) {
+        position = newPosition;
+    }
+
+    @Override
+    public synchronized void discardState() throws IOException {
+        Files.deleteIfExists(stateFile);
+        values.clear();
+        finishedValueCount = 0;
+        appliedIndex = 0;
+        position = StatePosition.ZERO;
     }
 
     /** Returns the position of the value in the list. */
@@ -117,7 +139,10 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
 
     private void saveState(Path file) throws IOException {
         ByteBuffer bytes =
-                ByteBuffer.allocate(Long.BYTES * (1 + finishedValueCount)).putLong(appliedIndex);
+                ByteBuffer.allocate(Long.BYTES * (4 + finishedValueCount)).putLong(appliedIndex);
+        bytes.putLong(position.lastEntry().getTerm())
+                .putLong(position.lastEntry().getIndex())
+                .putLong(position.storedIndex());
         values.subList(0, finishedValueCount).forEach(bytes::putLong);
         Files.write(file, bytes.array());
     }
@@ -125,6 +150,7 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer> {
     private void loadState() throws IOException {
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(stateFile));
         appliedIndex = bytes.getLong();
+        position = new StatePosition(Positions.of(bytes.getLong(), bytes.getLong()), bytes.getLong());
         values.clear();
         while (bytes.hasRemaining()) {
             values.add(bytes.getLong());

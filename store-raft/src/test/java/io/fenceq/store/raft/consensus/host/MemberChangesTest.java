@@ -1,11 +1,14 @@
 package io.fenceq.store.raft.consensus.host;
 
+import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
 import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.google.common.collect.Sets;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
+import io.fenceq.store.raft.consensus.log.TestFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,9 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class MemberChangesTest {
@@ -134,6 +140,87 @@ final class MemberChangesTest {
             cluster.crashReplica("c");
             cluster.assertNothingLost();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverElectsTheOutdatedFirstReplicaOfAGroupThatGrewFromOne(boolean isRestoredFromCopy) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1, List.of("a"))) {
+            cluster.startReplica("a").host.initializeCluster();
+            Path backup = cluster.createBackup("a");
+            for (String name : List.of("b", "c")) {
+                cluster.assignAddress(name);
+                cluster.startReplica(name);
+            }
+            changeMembers(cluster.getReplica("a"), Set.of("b", "c"), Set.of());
+            cluster.assertNothingLost();
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            if (isRestoredFromCopy) TestFiles.copyDirectory(backup, cluster.getDataDirectory("a"));
+
+            TestReplica outdated = cluster.startReplica("a");
+            if (isRestoredFromCopy) {
+                waitUntil(
+                        "a leads or waits",
+                        () -> outdated.getLog().isLeader()
+                                || !outdated.host.recoverMajority(false).isEmpty());
+                assertFalse(outdated.getLog().isLeader());
+            }
+            // The others answer the survey of a, but cannot save a vote, so no leader sends it the log.
+            CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+            try {
+                for (String name : List.of("b", "c")) cluster.startReplica(name).beforeSync = diskRecovery::join;
+                waitUntil(
+                        "a has surveyed its peers",
+                        () -> !outdated.host.getMembers(0).isEmpty());
+                assertNever("a leads", outdated.getLog()::isLeader);
+            } finally {
+                diskRecovery.complete(null);
+            }
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void electsAnAddedReplicaWithTheVoteOfOneThatMissedTheChange() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            cluster.crashReplica("c");
+            moveReplica(cluster, "a", "d");
+            cluster.crashReplica("b");
+            cluster.startReplica("c");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void recoversFromTheLossOfAMajorityAfterAMove() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            moveReplica(cluster, "a", "d");
+            List<String> lostNames = List.of("b", "c");
+            List.of("b", "c", "d").forEach(cluster::crashReplica);
+            cluster.startReplica("d");
+            for (String name : lostNames) {
+                Disk.deleteDirectory(cluster.getDataDirectory(name));
+                cluster.startReplica(name);
+            }
+            cluster.waitUntilLossIsReported(lostNames);
+            for (String name : lostNames) cluster.getReplica(name).host.recoverMajority(true);
+
+            waitUntil(
+                    "b has started",
+                    () -> !cluster.getReplica("b").host.getMembers(0).isEmpty());
+            assertEquals(List.of("b", "c", "d"), cluster.getReplica("b").host.getMembers(0));
+            cluster.assertNothingLost();
+        }
+    }
+
+    private static void moveReplica(TestCluster cluster, String oldName, String newName) throws IOException {
+        cluster.assignAddress(newName);
+        cluster.startReplica(newName);
+        changeMembers(cluster.getReplica("b"), Set.of(newName), Set.of(oldName));
+        cluster.crashReplica(oldName);
+        cluster.assertNothingLost();
     }
 
     private static Set<String> readLearnedNames(TestCluster cluster, String name) {

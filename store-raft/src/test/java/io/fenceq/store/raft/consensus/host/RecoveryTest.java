@@ -42,7 +42,7 @@ final class RecoveryTest {
     @EnumSource(DiskLoss.class)
     void waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites(DiskLoss loss) throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            Path backup = createBackup(cluster, "b");
+            Path backup = cluster.createBackup("b");
             cluster.crashReplica("c");
             cluster.commitCommands(10, 100);
             cluster.crashReplica("a");
@@ -86,7 +86,7 @@ final class RecoveryTest {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.assertNothingLost();
             cluster.crashReplica("c");
-            Path backup = createBackup(cluster, "b");
+            Path backup = cluster.createBackup("b");
             cluster.commitCommands(10, 100);
             long lastTerm = cluster.getReplica(cluster.waitForLeader()).getLog().getTerm();
             cluster.crashReplica("b");
@@ -126,7 +126,7 @@ final class RecoveryTest {
     @Test
     void detectsARollbackInPlaceThroughAPeerThatSawItsAcknowledgments() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            Path backup = createBackup(cluster, "b");
+            Path backup = cluster.createBackup("b");
             cluster.crashReplica("c");
             cluster.commitCommands(10, 100);
             cluster.crashReplica("b");
@@ -146,7 +146,7 @@ final class RecoveryTest {
     @Test
     void stopsWhenAWitnessOfItsRollbackAnswersLate() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            Path backup = createBackup(cluster, "b");
+            Path backup = cluster.createBackup("b");
             cluster.crashReplica("c");
             cluster.commitCommands(10, 100);
             cluster.crashReplica("b");
@@ -206,7 +206,7 @@ final class RecoveryTest {
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
             assertNever("a replica leads", () -> cluster.findLeader().isPresent());
-            waitUntilLossIsReported(cluster, isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames);
+            cluster.waitUntilLossIsReported(isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames);
             for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
             cluster.waitForLeader();
         }
@@ -224,7 +224,7 @@ final class RecoveryTest {
                 Disk.deleteDirectory(cluster.getDataDirectory("c"));
                 for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
-                waitUntilLossIsReported(cluster, List.of("b", "c"));
+                cluster.waitUntilLossIsReported(List.of("b", "c"));
                 assertNever("a replica leads", () -> cluster.findLeader().isPresent());
                 for (String name : TestCluster.NAMES)
                     cluster.getReplica(name).host.recoverMajority(true);
@@ -267,7 +267,7 @@ final class RecoveryTest {
             Disk.deleteDirectory(cluster.getDataDirectory("c"));
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
-            waitUntilLossIsReported(cluster, List.of("b", "c"));
+            cluster.waitUntilLossIsReported(List.of("b", "c"));
             for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
             cluster.assertNothingLost();
         }
@@ -390,24 +390,6 @@ final class RecoveryTest {
             Disk.deleteDirectory(cluster.getDataDirectory("a").resolve("state"));
             cluster.startReplica("a");
             cluster.assertNothingLost();
-        }
-    }
-
-    private Path createBackup(TestCluster cluster, String name) throws IOException {
-        cluster.assertNothingLost();
-        cluster.crashReplica(name);
-        Path backup = directory.resolve("backup");
-        TestFiles.copyDirectory(cluster.getDataDirectory(name), backup);
-        cluster.startReplica(name);
-        cluster.assertNothingLost();
-        return backup;
-    }
-
-    private static void waitUntilLossIsReported(TestCluster cluster, List<String> names) throws Exception {
-        for (String name : names) {
-            waitUntil(
-                    name + " reports the loss",
-                    () -> !cluster.getReplica(name).host.recoverMajority(false).isEmpty());
         }
     }
 }

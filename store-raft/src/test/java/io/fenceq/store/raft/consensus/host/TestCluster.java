@@ -11,6 +11,7 @@ import io.fenceq.store.raft.consensus.ConsensusOptions;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.common.IoAction;
+import io.fenceq.store.raft.consensus.log.TestFiles;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -132,6 +133,17 @@ final class TestCluster implements AutoCloseable {
         replicasByName.remove(name).stop(/* isGraceful= */ true);
     }
 
+    /** Stops the replica once it has every confirmed command, copies its directory, and starts it again. */
+    Path createBackup(String name) throws IOException {
+        assertNothingLost();
+        crashReplica(name);
+        Path backup = directory.resolve("backup");
+        TestFiles.copyDirectory(getDataDirectory(name), backup);
+        startReplica(name);
+        assertNothingLost();
+        return backup;
+    }
+
     void waitUntilServing(String name) {
         waitUntil(name + " serves", () -> getReplica(name).getLog().canServeReads());
     }
@@ -140,6 +152,21 @@ final class TestCluster implements AutoCloseable {
         waitUntil(
                 name + " has caught up",
                 () -> getReplica(name).getLog().getCatchUpStatus().isCaughtUp());
+    }
+
+    void waitUntilLossIsReported(List<String> names) {
+        for (String name : names) {
+            waitUntil(
+                    name + " reports the loss",
+                    () -> !getReplica(name).host.recoverMajority(false).isEmpty());
+        }
+    }
+
+    /** Waits until {@code names} report the loss of a majority, and accepts it. Forgets all confirmed commands. */
+    void acceptLoss(List<String> names) {
+        waitUntilLossIsReported(names);
+        confirmedValueByPosition.clear();
+        names.forEach(name -> getReplica(name).host.recoverMajority(true));
     }
 
     Optional<String> findLeader() {

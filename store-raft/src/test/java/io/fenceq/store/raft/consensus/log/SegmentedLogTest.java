@@ -143,6 +143,21 @@ final class SegmentedLogTest {
     }
 
     @Test
+    void detectsAMissingSegmentThatReplacedTruncatedEntries() throws IOException {
+        try (SegmentedLog log = openLog()) {
+            log.appendEntries(createEntries(1, 2));
+            assertTrue(log.truncateSuffix(1));
+            log.appendEntry(createEntry(2, 2, PAYLOAD_BYTES));
+        }
+        try (SegmentedLog log = openLog()) {
+            log.appendEntry(createEntry(3, 2, PAYLOAD_BYTES));
+        }
+        Files.delete(TestFiles.listSegments(directory).get(1));
+
+        assertThrows(CorruptDataException.class, this::openLog);
+    }
+
+    @Test
     void reportsAnEntryThatIsCorruptedWhileTheLogIsOpen() throws IOException {
         try (SegmentedLog log = openLog()) {
             log.appendEntries(createEntries(1, 2));
@@ -167,7 +182,10 @@ final class SegmentedLogTest {
     }
 
     private SegmentedLog openLog() throws IOException {
-        return new SegmentedLog(directory, new Tuning(new Disk(), SEGMENT_BYTES, Long.MAX_VALUE), fatalErrors::add);
+        SegmentedLog log = new SegmentedLog(
+                directory, new Tuning(new Disk(), SEGMENT_BYTES, Long.MAX_VALUE), lastEntry -> {}, fatalErrors::add);
+        log.finishRecovery();
+        return log;
     }
 
     private static List<LogEntry> createEntries(long firstIndex, long lastIndex) {

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus.log;
 
+import com.google.common.collect.Lists;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,10 +19,46 @@ public final class TestFiles {
         }
     }
 
-    /** Replaces a node's groups and state, and keeps its marker file, as a rollback of the block device would. */
+    /** Replaces a node's groups and state, and keeps the identity of its markers, as a rollback of the block device would. */
     public static void rollBackInPlace(Path backup, Path dataDirectory) throws IOException {
+        String progressDirectory = "consensus/group-0/progress";
+        Path originalMarker = Files.move(
+                Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0),
+                dataDirectory.resolve("original-marker"));
         for (String subdirectory : List.of("consensus/group-0", "state")) {
             copyDirectory(backup.resolve(subdirectory), dataDirectory.resolve(subdirectory));
+        }
+        Path copiedMarker =
+                Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0);
+        Disk.deleteDirectory(copiedMarker);
+        Files.move(originalMarker, copiedMarker);
+    }
+
+    /** Restores like {@code cp -a}: existing files keep their inodes, and get the source's modification time. */
+    public static void overwriteFiles(Path source, Path target) throws IOException {
+        for (Path path : listRecursively(source)) {
+            Path copy = target.resolve(source.relativize(path));
+            if (Files.isDirectory(path)) {
+                Files.createDirectories(copy);
+            } else {
+                Files.write(copy, Files.readAllBytes(path));
+            }
+            Files.setLastModifiedTime(copy, Files.getLastModifiedTime(path));
+        }
+    }
+
+    /** Deletes what {@code source} lacks, like {@code rsync --delete}. */
+    public static void deleteExtraFiles(Path source, Path target) throws IOException {
+        for (Path path : Lists.reverse(listRecursively(target))) {
+            if (!Files.exists(source.resolve(target.relativize(path)))) Files.delete(path);
+        }
+    }
+
+    /** Sets every file's change time, like {@code chmod -R} and {@code chown -R}. */
+    public static void rewritePermissions(Path directory) throws IOException {
+        for (Path path : listRecursively(directory)) {
+            Files.setPosixFilePermissions(path, Files.getPosixFilePermissions(path));
+            Files.setOwner(path, Files.getOwner(path));
         }
     }
 

@@ -39,6 +39,12 @@ final class ModelDisk implements RecoveryStorage {
     VoteState votes;
     int durableIndex;
     boolean isDamaged;
+    /** The entry through which the state is flushed. */
+    Position stateEntry = Positions.ZERO;
+    /** See {@code StatePosition}. */
+    int storedIndex;
+    /** The value of {@link #stateEntry} when the running process started. */
+    private Position initialStateEntry = Positions.ZERO;
 
     /** As in {@code NodeIdentity}, an empty node gets the cluster from a peer that has it. */
     boolean hasCluster;
@@ -64,10 +70,18 @@ final class ModelDisk implements RecoveryStorage {
         copy.log.addAll(log.subList(1, durableIndex + 1));
         copy.durableIndex = durableIndex;
         copy.isDamaged = isDamaged;
+        copy.stateEntry = stateEntry;
+        copy.storedIndex = storedIndex;
         copy.hasCluster = hasCluster;
         copy.openVotes(savedVote);
         copy.votes.markAsCopy();
         return copy;
+    }
+
+    /** Checks the state as {@code GroupStorage} does at a start. */
+    void openFiles() throws IOException {
+        initialStateEntry = stateEntry;
+        if (storedIndex > durableIndex) votes.markAsSuspect();
     }
 
     int getLastIndex() {
@@ -98,9 +112,11 @@ final class ModelDisk implements RecoveryStorage {
 
     @Override
     public GroupStatus.Builder createStatus() {
-        if (isDamaged) return GroupStatus.newBuilder().setCondition(Condition.DAMAGED);
+        if (isDamaged)
+            return GroupStatus.newBuilder().setCondition(Condition.DAMAGED).setStateEntry(initialStateEntry);
         Entry entry = log.get(durableIndex);
         return votes.createStatus(getPosition(durableIndex))
+                .setStateEntry(initialStateEntry)
                 .addAllMembers(entry.members())
                 .addAllOldMembers(entry.oldMembers());
     }
@@ -111,5 +127,12 @@ final class ModelDisk implements RecoveryStorage {
         truncateAfter(0);
         openVotes(VoteRecord.getDefaultInstance());
         return votes;
+    }
+
+    @Override
+    public void discardState() {
+        storedIndex = 0;
+        stateEntry = Positions.ZERO;
+        initialStateEntry = stateEntry;
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus.recovery;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
@@ -60,7 +61,7 @@ final class ModelRaft implements MemberChanges.Leader {
             finishChange("leadership was lost");
             if (++silentTicks > MIN_ELECTION_TIMEOUT_TICKS
                     && simulation.random.nextInt(4) == 0
-                    && node.recovery.isIntact()
+                    && node.recovery.canCampaign(disk.getPosition(disk.getLastIndex()))
                     && disk.getLastEntry().getAllMembers().contains(node.name)) {
                 requestVotes(disk.votes.getTerm() + 1, /* isPreVote= */ true);
             }
@@ -159,6 +160,13 @@ final class ModelRaft implements MemberChanges.Leader {
     private void commitThrough(int index) {
         while (commitIndex < index) {
             commitIndex++;
+            if (commitIndex > disk.stateEntry.getIndex()) {
+                disk.stateEntry = disk.getPosition(commitIndex);
+                disk.storedIndex = Math.min(commitIndex, disk.durableIndex);
+            }
+            assertFalse(
+                    Positions.areInConflict(disk.stateEntry, disk.getPosition(commitIndex)),
+                    "the state has another history");
             simulation.recordCommit(commitIndex, disk.log.get(commitIndex), disk.votes.getTerm());
         }
     }

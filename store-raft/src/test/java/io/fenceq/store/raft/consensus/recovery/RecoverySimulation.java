@@ -1,8 +1,8 @@
 package io.fenceq.store.raft.consensus.recovery;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.ConsensusProto.ClusterIdentity;
@@ -44,7 +44,6 @@ final class RecoverySimulation {
     final List<String> names;
     final Map<String, ModelDisk> disksByName = new TreeMap<>();
     final Map<String, Node> nodesByName = new TreeMap<>();
-    final Set<String> namesWithLostDisks = new HashSet<>();
 
     /** Each element is a sender's name followed by a receiver's. */
     final Set<String> cutLinks = new HashSet<>();
@@ -124,6 +123,7 @@ final class RecoverySimulation {
         Node(String name) {
             this.name = name;
             disk = disksByName.get(name);
+            assertDoesNotThrow(disk::openFiles);
             names.forEach(peer -> progressByPeer.put(peer, new PeerProgress()));
             recovery = new Recovery(0, name, disk, poller, RecoverySimulation.this::getWallClockMillis, () -> {
                 raft = new ModelRaft(RecoverySimulation.this, this);
@@ -152,14 +152,7 @@ final class RecoverySimulation {
 
         private void evaluateStatuses() {
             disk.hasCluster |= poller.getResponses().values().stream().anyMatch(StatusResponse::hasCluster);
-            try {
-                if (disk.hasCluster) recovery.evaluateStatuses();
-            } catch (IOException e) {
-                // A late witness stops the process. Its memory can be of entries that were lost without being
-                // committed.
-                assertTrue(namesWithLostDisks.contains(name), "false alarm: " + e.getMessage());
-                crashNode(name);
-            }
+            if (disk.hasCluster) assertDoesNotThrow(recovery::evaluateStatuses, "false alarm of " + name);
         }
 
         private void onTick() throws IOException {
@@ -177,6 +170,7 @@ final class RecoverySimulation {
             return recovery.createOwnStatus()
                     .setIsLeader(isLeader())
                     .setAppliedIndex(raft == null ? 0 : raft.getCommitIndex())
+                    .setCommittedEntry(disk.getPosition(raft == null ? 0 : raft.getCommitIndex()))
                     .setIsCaughtUp(isCaughtUp());
         }
 

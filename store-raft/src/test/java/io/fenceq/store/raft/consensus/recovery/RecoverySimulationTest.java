@@ -2,6 +2,7 @@ package io.fenceq.store.raft.consensus.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
@@ -55,6 +56,55 @@ final class RecoverySimulationTest {
             simulation.committedEntries.forEach(entry -> configurations.add(entry.members()));
         });
         assertTrue(lostDiskCount > 0 && configurations.size() > 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void losesNothingWhileLogsLoseTheirLastEntries(int nodeCount) {
+        runSeeds(List.of("a", "b", "c", "d", "e").subList(0, nodeCount), () -> {
+            for (int count = 0; count < FAULT_COUNT; count++) {
+                injectFault();
+                if (nodeCount > 3 && random.nextInt(3) == 0) requestChange();
+                String name = chooseName();
+                if (random.nextInt(4) > 0 || !isLossTolerated(name)) continue;
+                simulation.crashNode(name);
+                ModelDisk disk = simulation.disksByName.get(name);
+                disk.truncateAfter(Math.max(0, disk.durableIndex - random.nextInt(20)));
+                disk.votes.markAsSuspect();
+                simulation.startNode(name);
+            }
+            assertRecovers();
+        });
+    }
+
+    @Test
+    void discardsAStateBeyondTheLongestLogAfterAnAcceptedLoss() {
+        runSeeds(THREE_NAMES, () -> {
+            simulation.crashNode("c");
+            ModelDisk backup = simulation.disksByName.get("b").createCopy();
+            ModelDisk survivor = simulation.disksByName.get("c");
+            int lastIndex = Math.max(backup.durableIndex, survivor.durableIndex);
+            assertTrue(simulation.clock.runUntil(
+                    () -> simulation.disksByName.get("b").stateEntry.getIndex() > lastIndex, TIMEOUT_MILLIS));
+            backup.stateEntry = simulation.disksByName.get("b").stateEntry;
+            replaceDisk("a", new ModelDisk("a"));
+            simulation.disksByName.get("a").isDamaged = random.nextBoolean();
+            replaceDisk("b", backup);
+            simulation
+                    .committedEntries
+                    .subList(lastIndex + 1, simulation.committedEntries.size())
+                    .clear();
+            simulation.leaderByTerm.clear();
+            THREE_NAMES.forEach(simulation::startNode);
+            simulation.clock.runFor(5_000);
+
+            for (String name : List.of("a", "b"))
+                assertNotNull(simulation.nodesByName.get(name).recovery.recoverMajority(true));
+
+            assertTrue(simulation.clock.runUntil(() -> simulation.nodesByName.get("b").raft != null, TIMEOUT_MILLIS));
+            assertEquals(Positions.ZERO, backup.createStatus().getStateEntry());
+            assertRecovers();
+        });
     }
 
     /** Each further minimum epoch would make the leader fence every shard and write its marker again. */
@@ -140,14 +190,17 @@ final class RecoverySimulationTest {
         simulation.clock.runFor(random.nextInt(random.nextBoolean() ? 150 : 1_500));
     }
 
-    /** Does nothing unless every configuration that is or can become current keeps a majority of intact disks. */
-    private void loseDisk(String name) throws IOException {
+    /** Returns whether every configuration that is or can become current keeps a majority of intact disks. */
+    private boolean isLossTolerated(String name) {
         int lastCommittedIndex = simulation.committedEntries.size() - 1;
-        boolean isTolerated = simulation.disksByName.values().stream()
+        return simulation.disksByName.values().stream()
                 .flatMap(disk -> disk.log.stream().skip(lastCommittedIndex))
                 .allMatch(entry -> entry.hasQuorum(member -> !member.equals(name)
                         && simulation.disksByName.get(member).isIntact()));
-        if (!isTolerated) return;
+    }
+
+    private void loseDisk(String name) throws IOException {
+        if (!isLossTolerated(name)) return;
         ModelDisk disk = random.nextBoolean() && backupsByName.containsKey(name)
                 ? backupsByName.get(name).createCopy()
                 : new ModelDisk(name);
@@ -160,7 +213,6 @@ final class RecoverySimulationTest {
     private void replaceDisk(String name, ModelDisk disk) {
         simulation.crashNode(name);
         simulation.disksByName.put(name, disk);
-        simulation.namesWithLostDisks.add(name);
     }
 
     private void requestChange() {

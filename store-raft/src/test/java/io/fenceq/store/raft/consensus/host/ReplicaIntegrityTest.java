@@ -1,0 +1,202 @@
+package io.fenceq.store.raft.consensus.host;
+
+import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
+import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
+import io.fenceq.store.raft.consensus.disk.Disk;
+import io.fenceq.store.raft.consensus.log.LogSegment;
+import io.fenceq.store.raft.consensus.log.TestFiles;
+import io.fenceq.store.testing.KnownIssue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that leave every remaining file readable. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ReplicaIntegrityTest {
+    enum LogLoss {
+        SEGMENT_DELETED,
+        SEGMENT_TRUNCATED,
+        SEGMENT_ZEROED,
+        DIRECTORY_DELETED
+    }
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @EnumSource(LogLoss.class)
+    void waitsForTheCompleteLogAfterLosingTheEndOfItsOwn(LogLoss loss) throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            commitWithoutReplicaC(cluster);
+            Path segment = Iterables.getLast(TestFiles.listSegments(cluster.getLogDirectory("b")));
+            byte[] header = Arrays.copyOf(Files.readAllBytes(segment), LogSegment.HEADER_BYTES);
+            switch (loss) {
+                case SEGMENT_DELETED -> Files.delete(segment);
+                case SEGMENT_TRUNCATED -> Files.write(segment, header);
+                case SEGMENT_ZEROED -> Files.write(segment, Arrays.copyOf(header, (int) Files.size(segment)));
+                case DIRECTORY_DELETED -> Disk.deleteDirectory(cluster.getLogDirectory("b"));
+            }
+            assertWaitsForReplicaA(cluster);
+        }
+    }
+
+    @Test
+    void knownIssueWaitsAfterABlockLevelRollbackWhileTheCompleteLogIsDown() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
+            TestReplica rolledBack = cluster.startReplica("b");
+            cluster.startReplica("c");
+            cluster.waitForLeader();
+            KnownIssue.expectFailure("b serves", () -> assertNever("b serves", rolledBack.getLog()::canServeReads));
+        }
+    }
+
+    @Test
+    void electsNoLogThatLacksAnEntryThatARestartedPeerKnowsToBeCommitted() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
+            // Replica a answers status requests, but cannot save its vote, so it does not win first.
+            CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
+            cluster.startReplica("a").beforeSync = diskRecovery::join;
+            try {
+                cluster.startReplica("b");
+                cluster.startReplica("c");
+                for (int count = 0; count < 3; count++)
+                    assertNever("b or c leads", () -> cluster.findLeader().isPresent());
+            } finally {
+                diskRecovery.complete(null);
+            }
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void stopsAndKeepsCommittedEntriesThatALeaderLacks() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
+            List<String> outdatedNames = List.of("b", "c");
+            // Each election raises the term, which must exceed that of a.
+            long term = Disk.readRecord(cluster.getLogDirectory("a").resolveSibling("vote"), VoteRecord.parser())
+                    .getTerm();
+            for (String name : outdatedNames) cluster.startReplica(name);
+            for (String leader = cluster.waitForLeader();
+                    cluster.getReplica(leader).getLog().getTerm() <= term;
+                    leader = cluster.waitForLeader()) {
+                cluster.crashReplica(leader);
+                cluster.startReplica(leader);
+            }
+
+            for (int startCount = 0; startCount < 2; startCount++) {
+                TestReplica complete = cluster.startReplica("a");
+                waitUntil(
+                        "a stops or catches up",
+                        () -> complete.fatalError.isDone()
+                                || complete.getLog().getCatchUpStatus().isCaughtUp());
+                assertTrue(String.valueOf(complete.fatalError.getNow(null)).contains("is committed, but the leader"));
+                cluster.crashReplica("a");
+            }
+
+            for (String name : outdatedNames) {
+                cluster.crashReplica(name);
+                Disk.deleteDirectory(cluster.getDataDirectory(name));
+            }
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            cluster.waitUntilLossIsReported(outdatedNames);
+            for (String name : outdatedNames) cluster.getReplica(name).host.recoverMajority(true);
+            cluster.assertNothingLost();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardsAStateBeyondTheLongestLogInARecovery(boolean isLogTruncated) throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            if (isLogTruncated) cluster.commitUntilLogIsTruncated();
+            TestFiles.copyDirectory(
+                    commitWithoutReplicaC(cluster, /* isStateFlushed= */ true).resolve("consensus"),
+                    cluster.getConsensusDirectory("b"));
+            Path state = cluster.getDataDirectory("b").resolve("state");
+            TestFiles.copyDirectory(state, directory.resolve("lost-state"));
+            Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+
+            cluster.acceptLoss(List.of("a", "b"));
+            cluster.commitCommands(20, 100);
+            cluster.assertNothingLost();
+
+            // The log now has other entries at the indexes of that state.
+            cluster.crashReplica("b");
+            TestFiles.copyDirectory(directory.resolve("lost-state"), state);
+            cluster.startReplica("b");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void reportsAndRecoversFromAMajorityOfCorruptLogs() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            commitWithoutReplicaC(cluster);
+            for (String name : List.of("a", "b")) {
+                TestFiles.flipBit(
+                        TestFiles.listSegments(cluster.getLogDirectory(name)).get(0), 0);
+            }
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            cluster.acceptLoss(List.of("a", "b"));
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void staysIntactAfterAChangeOfPermissions() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            commitWithoutReplicaC(cluster);
+            for (String name : List.of("a", "b")) {
+                TestFiles.rewritePermissions(cluster.getDataDirectory(name));
+                cluster.startReplica(name);
+            }
+            cluster.assertNothingLost();
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private Path commitWithoutReplicaC(TestCluster cluster) throws IOException {
+        return commitWithoutReplicaC(cluster, /* isStateFlushed= */ false);
+    }
+
+    /** Stops all replicas, and returns a backup of b that lacks the same commands as c. */
+    private Path commitWithoutReplicaC(TestCluster cluster, boolean isStateFlushed) throws IOException {
+        Path backup = cluster.createBackup("b");
+        cluster.crashReplica("c");
+        cluster.commitCommands(10, 100);
+        cluster.assertNothingLost();
+        if (isStateFlushed) cluster.getReplica("b").getState().flushState().join();
+        cluster.crashReplica("b");
+        cluster.crashReplica("a");
+        return backup;
+    }
+
+    private static void assertWaitsForReplicaA(TestCluster cluster) throws IOException {
+        TestReplica suspect = cluster.startReplica("b");
+        cluster.startReplica("c");
+        assertNever("b serves", suspect.getLog()::canServeReads);
+        assertEquals(Optional.empty(), cluster.findLeader());
+        cluster.startReplica("a");
+        cluster.assertNothingLost();
+    }
+}

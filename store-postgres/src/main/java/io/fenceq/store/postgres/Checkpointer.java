@@ -69,15 +69,17 @@ final class Checkpointer {
 
     /**
      * Uses the checkpoint's shard time, which no read's shard time is below, and its row lock, which excludes a
-     * concurrent change of the shard's rows. Returns the shards that may have more expired rows.
+     * concurrent checkpoint. One may still replace a row between this statement's snapshot and its lock, and PostgreSQL
+     * before 15.15 does not recheck a ctid then, so the DELETE repeats the condition. Returns the shards that may have more expired rows.
      */
     private static final String DELETE_EXPIRED_ROWS = """
             WITH deleted AS (
-              DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
+              DELETE FROM %1$s d WHERE ctid = ANY (ARRAY(
                 SELECT r.ctid
                 FROM (SELECT * FROM fenceq.checkpoints WHERE shard = ANY (?) FOR UPDATE SKIP LOCKED) k,
                 LATERAL (SELECT ctid FROM %1$s WHERE shard = k.shard AND expires_at_millis <= k.shard_time_millis
                   ORDER BY expires_at_millis LIMIT %2$s) r))
+                AND (expires_at_millis <= (SELECT shard_time_millis FROM fenceq.checkpoints WHERE shard = d.shard)) IS TRUE
               RETURNING shard
             )
             SELECT shard FROM deleted GROUP BY shard HAVING count(*) = %2$s""";

@@ -37,21 +37,24 @@ final class CommitWriter {
                 n(shard, old_epoch, old_owner, old_sequence, old_time_millis, %1$s)
               WHERE l.shard = n.shard AND (l.epoch, l.owner, l.last_sequence, l.shard_time_millis)
                 = (n.old_epoch, n.old_owner, n.old_sequence, n.old_time_millis) AND fenceq.check_durability()
+                AND %2$s
               RETURNING l.shard
             ), appended AS (
               INSERT INTO fenceq.commits
               SELECT * FROM unnest(?::int[], ?::bigint[], ?::bigint[], ?::bytea[]) c(shard)
               WHERE (shard IN (SELECT shard FROM swapped)) IS TRUE
             )
-            SELECT shard FROM swapped""".formatted(LEASE_COLUMNS);
+            SELECT shard FROM swapped""".formatted(LEASE_COLUMNS, DataLossDetector.HAS_NO_LOSS);
 
     private static final String LOCK_LEASES =
             "SELECT shard, " + LEASE_COLUMNS + " FROM fenceq.leases WHERE shard = ANY (?) ORDER BY shard FOR UPDATE";
 
     private final CommitTails tails;
+    private final DataLossDetector lossDetector;
     private final LeaseRecord[] lastSeenLeases;
 
-    CommitWriter(CommitTails tails) {
+    CommitWriter(CommitTails tails, DataLossDetector lossDetector) {
+        this.lossDetector = lossDetector;
         this.tails = tails;
         lastSeenLeases = new LeaseRecord[tails.getShardCount()];
         Arrays.fill(lastSeenLeases, LeaseRecord.INITIAL);
@@ -166,6 +169,7 @@ final class CommitWriter {
         /** Call once the transaction has committed. */
         void publishResults(WriteResult[] allResults) {
             lastSeenLeases[shard] = lease;
+            lossDetector.recordCommittedLease(shard, lease);
             for (AppliedCommit commit : commits) {
                 tails.getTail(shard).appendCommit(commit.sequence(), commit.shardTimeMillis(), commit.mutations());
             }

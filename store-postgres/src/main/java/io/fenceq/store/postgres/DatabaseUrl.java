@@ -8,12 +8,14 @@ import com.google.common.net.InetAddresses;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
@@ -22,6 +24,9 @@ import org.postgresql.PGProperty;
  * cannot parse, so it receives the parameters separately.
  */
 public final class DatabaseUrl {
+    /** The only parameter that is fenceq's own. */
+    static final String ACCEPT_ASYNCHRONOUS_STANDBYS = "acceptAsynchronousStandbys";
+
     private static final String HOST = "([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?";
     private static final Pattern LOCATION_PATTERN =
             Pattern.compile("jdbc:postgresql://" + HOST + "(," + HOST + ")*/[\\w.%$-]*");
@@ -30,12 +35,26 @@ public final class DatabaseUrl {
     /** The detail of a server error can quote a row. Prepared statements transfer rows in binary. */
     private static final Map<String, String> FIXED_PARAMETERS =
             Map.of("targetServerType", "primary", "logServerErrorDetail", "false", "prepareThreshold", "1");
+    /** The driver reads these only from a URL, or lets the URL override them. */
+    private static final Set<String> ADDRESS_PARAMETERS =
+            Set.of("host", "port", "dbname", "service", "PGHOST", "PGPORT", "PGDBNAME");
+    /** The SQLSTATE of a server that is unreachable or is not the primary. */
+    private static final String UNABLE_TO_CONNECT_STATE = "08001";
 
     private final String location;
+    /** One location per host, because the driver finds no entry of the password file for a list of hosts. */
+    private final List<String> hostLocations;
+
     private final Map<String, String> parameters;
+    private volatile int lastPrimaryIndex;
 
     private DatabaseUrl(String location, Map<String, String> parameters) {
         this.location = location;
+        List<String> segments = Splitter.on('/').splitToList(location);
+        hostLocations = Splitter.on(',')
+                .splitToStream(segments.get(2))
+                .map(host -> segments.get(0) + "//" + host + "/" + segments.get(3))
+                .toList();
         this.parameters = parameters;
     }
 
@@ -44,18 +63,17 @@ public final class DatabaseUrl {
         return store.startsWith("jdbc:") || store.contains("://");
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code url} is malformed, or names a remote host and no sslmode. */
+    /** Throws {@link IllegalArgumentException} if {@code url} is malformed, has an invalid parameter, or names a remote host and no sslmode. */
     public static DatabaseUrl parse(String url) {
         List<String> parts = Splitter.on('?').limit(2).splitToList(url);
         if (!LOCATION_PATTERN.matcher(parts.get(0)).matches()) throw createSyntaxError();
         Map<String, String> parameters = new HashMap<>(DEFAULT_PARAMETERS);
+        int parameterNumber = 0;
         for (String parameter : Splitter.on('&').omitEmptyStrings().split(parts.size() == 2 ? parts.get(1) : "")) {
             List<String> pair = Splitter.on('=').limit(2).splitToList(parameter);
-            try {
-                parameters.put(pair.get(0), pair.size() == 2 ? URLDecoder.decode(pair.get(1), UTF_8) : "");
-            } catch (IllegalArgumentException quotesValue) {
-                throw createSyntaxError();
-            }
+            String value = pair.size() == 2 ? decodeValue(pair.get(1)) : "";
+            checkParameter(++parameterNumber, pair.get(0), value);
+            parameters.put(pair.get(0), value);
         }
         parameters.putAll(FIXED_PARAMETERS);
         Properties location = Driver.parseURL(parts.get(0), new Properties());
@@ -77,17 +95,72 @@ public final class DatabaseUrl {
         return parameters.containsKey("password") || parameters.containsKey("sslpassword");
     }
 
-    /** Connects to the primary among the URL's hosts. */
+    boolean acceptsAsynchronousStandbys() {
+        return Boolean.parseBoolean(parameters.get(ACCEPT_ASYNCHRONOUS_STANDBYS));
+    }
+
+    /** Connects to the primary among the URL's hosts, and tries the last one that was the primary first. */
     Connection openConnection() throws SQLException {
         Properties properties = new Properties();
         properties.putAll(parameters);
-        return new Driver().connect(location, properties);
+        List<SQLException> failures = new ArrayList<>();
+        int firstIndex = lastPrimaryIndex;
+        for (int offset = 0; offset < hostLocations.size(); offset++) {
+            int index = (firstIndex + offset) % hostLocations.size();
+            try {
+                Connection connection = new Driver().connect(hostLocations.get(index), properties);
+                lastPrimaryIndex = index;
+                return connection;
+            } catch (SQLException e) {
+                failures.add(e);
+            }
+        }
+        throw failures.stream()
+                .filter(failure -> !UNABLE_TO_CONNECT_STATE.equals(failure.getSQLState()))
+                .findFirst()
+                .orElse(failures.get(0));
     }
 
     /** Returns the URL without its parameters. */
     @Override
     public String toString() {
         return location;
+    }
+
+    private static String decodeValue(String value) {
+        try {
+            return URLDecoder.decode(value, UTF_8);
+        } catch (IllegalArgumentException quotesValue) {
+            throw createSyntaxError();
+        }
+    }
+
+    /** Refuses what the driver would ignore or misread. An unknown name may be the rest of a password, so it is not quoted. */
+    private static void checkParameter(int number, String name, String value) {
+        checkArgument(
+                !ADDRESS_PARAMETERS.contains(name),
+                "the database URL cannot have the parameter %s; give the hosts, ports and database before the \"?\"",
+                name);
+        PGProperty property = PGProperty.forName(name);
+        checkArgument(
+                property != null || name.equals(ACCEPT_ASYNCHRONOUS_STANDBYS),
+                "parameter number %s of the database URL has an unknown name; names are case-sensitive, and values must be percent-encoded",
+                number);
+        String pattern =
+                FIXED_PARAMETERS.getOrDefault(name, property == null ? "true|false" : getValuePattern(property));
+        checkArgument(
+                value.matches("(?is)" + pattern), "the parameter %s of the database URL must match %s", name, pattern);
+    }
+
+    /** The driver declares the type of a property only by its choices and its default value. */
+    private static String getValuePattern(PGProperty property) {
+        if (property == PGProperty.SSL) return "(true|false)?";
+        if (property.getChoices() != null) return String.join("|", property.getChoices());
+        String defaultValue = String.valueOf(property.getDefaultValue());
+        return Stream.of("true|false", "-?[0-9]+")
+                .filter(defaultValue::matches)
+                .findFirst()
+                .orElse(".*");
     }
 
     private static boolean isLoopback(String host) {

@@ -70,16 +70,24 @@ public final class LocalPostgres implements AutoCloseable {
     /** Replaces this server's data, and returns once {@code primary} confirms no commit without this standby. */
     public void startAsSynchronousStandby(LocalPostgres primary) throws IOException, InterruptedException {
         kill();
-        deleteDirectory(getDataDirectory());
         primary.changeSetting("synchronous_standby_names", "*");
+        startAsStandby(primary, "standby");
+        primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'");
+    }
+
+    /** Replaces the data of this server, which must not be running. {@code name} is its application_name at {@code primary}. */
+    void startAsStandby(LocalPostgres primary, String name) throws IOException, InterruptedException {
+        deleteDirectory(getDataDirectory());
         runProgram(
                 "pg_basebackup",
-                "--dbname=host=127.0.0.1 user=postgres port=" + primary.port,
+                "--dbname=host=127.0.0.1 user=postgres port=" + primary.port + " application_name=" + name,
                 "--write-recovery-conf",
                 "--checkpoint=fast",
                 "--no-sync");
         restart();
-        primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'");
+        primary.waitUntilTrue(
+                "SELECT count(*) > 0 FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND application_name = '"
+                        + name + "'");
     }
 
     /** Starts on the existing data, and returns once the server accepts connections. */

@@ -2,35 +2,55 @@ package io.fenceq.store.postgres;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.common.collect.Maps;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes heartbeats, removes dead members and watches the view. All times are the server's.
+ * Writes heartbeats, removes dead members and watches the view. Durations are measured with this client's monotonic
+ * clock; a heartbeat's timestamp only shows that it has changed.
  *
  * <p>After a restart, failover or stall of the server, every member looks dead. A client therefore removes members only
  * after it has itself polled without a gap for the silence timeout.
  */
 final class MembershipPoller {
     private static final long POLL_INTERVAL_MICROS = 100_000;
-    private static final long MAX_POLL_GAP_MICROS = 500_000;
-    private static final long SILENCE_TIMEOUT_MICROS = 1_500_000;
+    private static final long MAX_POLL_GAP_NANOS = 500_000_000;
+    private static final long SILENCE_TIMEOUT_NANOS = 1_500_000_000;
 
     private static final String UPDATE_MEMBERSHIP =
             "SELECT fenceq.update_membership(?::text, ?::bigint, ?::text, ?::text, ?::boolean, ?::text, ?, ?, ?, ?, ?)";
-    private static final String READ_CHANGED_VIEW = """
-            SELECT view_version, name, incarnation, peer_address, http_address, is_draining, placement_state
-            FROM fenceq.membership LEFT JOIN fenceq.members ON true WHERE view_version > ?""";
+    private static final String READ_VIEW = """
+            SELECT view_version, name, incarnation, peer_address, http_address, is_draining, placement_state,
+              heartbeat_at_micros
+            FROM fenceq.membership LEFT JOIN fenceq.members ON true""";
+    /** Raises the version as fenceq.update_membership does. */
+    private static final String REMOVE_SILENT_MEMBER = """
+            WITH removed AS (
+              DELETE FROM fenceq.members WHERE name IN (
+                SELECT name FROM fenceq.members WHERE name = ? AND heartbeat_at_micros = ? FOR UPDATE SKIP LOCKED)
+              RETURNING name
+            )
+            UPDATE fenceq.membership
+            SET view_version = greatest(view_version + 1, extract(epoch FROM clock_timestamp()) * 1000000)
+            FROM removed RETURNING name""";
+
+    private record StoredHeartbeat(String memberName, long timestampMicros) {}
 
     private record Heartbeat(Member member, Consumer<MembershipView> callback) {}
 
@@ -40,7 +60,7 @@ final class MembershipPoller {
     private volatile boolean isClosed;
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());
-    private long polledAtMicros;
+    private final Map<StoredHeartbeat, Long> firstSeenNanosByHeartbeat = new HashMap<>();
 
     MembershipPoller(Executor storeThread) {
         this.storeThread = storeThread;
@@ -61,33 +81,54 @@ final class MembershipPoller {
         isClosed = true;
     }
 
-    void pollRepeatedly(Session session) throws SQLException, InterruptedException {
+    /** Writes heartbeats only while {@code canServe}. */
+    void pollRepeatedly(Session session, BooleanSupplier canServe) throws SQLException, InterruptedException {
         // A slow disk or standby must not look like a dead broker.
         session.disableSynchronousCommit();
         long sessionKey = new SecureRandom().nextLong();
         session.executeQuery("SELECT pg_advisory_lock(?)", row -> {}, sessionKey);
-        long graceEndMicros = Long.MAX_VALUE;
-        polledAtMicros = 0;
+        long polledAtNanos = System.nanoTime();
+        long graceStartNanos = polledAtNanos;
         while (true) {
-            Heartbeat heartbeat = latestHeartbeat.poll(POLL_INTERVAL_MICROS, MICROSECONDS);
-            long gapEndMicros = polledAtMicros + MAX_POLL_GAP_MICROS;
+            DataLossDetector.updateReplicationState(session);
+            Heartbeat heartbeat = null;
+            if (canServe.getAsBoolean()) heartbeat = latestHeartbeat.poll(POLL_INTERVAL_MICROS, MICROSECONDS);
+            else MICROSECONDS.sleep(POLL_INTERVAL_MICROS);
+            boolean isGraceOver = polledAtNanos - graceStartNanos >= SILENCE_TIMEOUT_NANOS;
             updateMembership(
                     session,
                     heartbeat == null ? null : heartbeat.member(),
                     sessionKey,
-                    polledAtMicros >= graceEndMicros ? gapEndMicros : 0);
-            if (polledAtMicros >= gapEndMicros) graceEndMicros = polledAtMicros + SILENCE_TIMEOUT_MICROS;
+                    isGraceOver && System.nanoTime() - polledAtNanos < MAX_POLL_GAP_NANOS);
             if (refreshView(session)) deliverView(listener);
             if (heartbeat != null) deliverView(heartbeat.callback());
+            long previousPollNanos = polledAtNanos;
+            polledAtNanos = System.nanoTime();
+            if (polledAtNanos - previousPollNanos >= MAX_POLL_GAP_NANOS) graceStartNanos = polledAtNanos;
+            else if (isGraceOver && removeSilentMembers(session, polledAtNanos) && refreshView(session))
+                deliverView(listener);
         }
     }
 
-    private void updateMembership(Session session, @Nullable Member member, long sessionKey, long sweepDeadlineMicros)
+    /** Returns whether any member was silent at {@code nowNanos}. */
+    private boolean removeSilentMembers(Session session, long nowNanos) throws SQLException {
+        Set<StoredHeartbeat> outdated = Maps.filterValues(
+                        firstSeenNanosByHeartbeat, firstSeenNanos -> nowNanos - firstSeenNanos >= SILENCE_TIMEOUT_NANOS)
+                .keySet();
+        for (StoredHeartbeat heartbeat : outdated) {
+            session.executeQuery(REMOVE_SILENT_MEMBER, row -> {}, heartbeat.memberName(), heartbeat.timestampMicros());
+        }
+        return !outdated.isEmpty();
+    }
+
+    /** The function's own deadline and silence timeout use the server's wall clock, so both are disabled. */
+    private void updateMembership(
+            Session session, @Nullable Member member, long sessionKey, boolean removesDisconnectedMembers)
             throws SQLException {
         Member values = member != null ? member : new Member("", 0, "", "", false);
         session.executeQuery(
                 UPDATE_MEMBERSHIP,
-                row -> polledAtMicros = row.getLong(1),
+                row -> {},
                 member != null ? member.name() : null,
                 values.incarnation(),
                 values.peerAddress(),
@@ -96,30 +137,31 @@ final class MembershipPoller {
                 values.placementState(),
                 sessionKey,
                 view.version(),
-                sweepDeadlineMicros,
+                removesDisconnectedMembers ? Long.MAX_VALUE : 0L,
                 POLL_INTERVAL_MICROS / 2,
-                SILENCE_TIMEOUT_MICROS);
+                Long.MAX_VALUE);
     }
 
     /** Returns whether the view has changed. */
     private boolean refreshView(Session session) throws SQLException {
         List<Member> members = new ArrayList<>();
+        Set<StoredHeartbeat> heartbeats = new HashSet<>();
         long[] version = {view.version()};
-        session.executeQuery(
-                READ_CHANGED_VIEW,
-                row -> {
-                    version[0] = row.getLong(1);
-                    if (row.getString(2) == null) return;
-                    members.add(new Member(
-                            row.getString(2),
-                            row.getLong(3),
-                            row.getString(4),
-                            row.getString(5),
-                            row.getBoolean(6),
-                            row.getString(7)));
-                },
-                view.version());
-        if (version[0] == view.version()) return false;
+        session.executeQuery(READ_VIEW, row -> {
+            version[0] = row.getLong(1);
+            if (row.getString(2) == null) return;
+            heartbeats.add(new StoredHeartbeat(row.getString(2), row.getLong(8)));
+            members.add(new Member(
+                    row.getString(2),
+                    row.getLong(3),
+                    row.getString(4),
+                    row.getString(5),
+                    row.getBoolean(6),
+                    row.getString(7)));
+        });
+        firstSeenNanosByHeartbeat.keySet().retainAll(heartbeats);
+        heartbeats.forEach(heartbeat -> firstSeenNanosByHeartbeat.putIfAbsent(heartbeat, System.nanoTime()));
+        if (version[0] <= view.version()) return false;
         members.sort(Comparator.comparing(Member::name));
         view = new MembershipView(version[0], List.copyOf(members));
         return true;

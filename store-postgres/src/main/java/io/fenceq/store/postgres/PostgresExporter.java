@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.NavigableMap;
 
@@ -26,11 +27,13 @@ public final class PostgresExporter implements StoreExporter {
     public PostgresExporter(DatabaseUrl url) throws IOException {
         this.url = url;
         try {
-            connection = url.openConnection();
+            connection = Session.openConfiguredConnection(url);
         } catch (SQLException e) {
             throw PostgresStore.describeFailure(url, e);
         }
-        try {
+        try (Statement statement = connection.createStatement()) {
+            // The consumer writes to a disk within each transaction, which blocks no broker.
+            statement.execute("SET idle_in_transaction_session_timeout = '10min'");
             layout = Schema.checkDatabase(connection);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             connection.setReadOnly(true);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,8 @@ public final class PostgresStore implements Store {
     private static final int READER_COUNT = 2;
     private static final int CHECKPOINTER_COUNT = 2;
     private static final int MAX_WRITES_PER_TRANSACTION = 8;
+    /** A broker that lacks a connection for this long sends no heartbeat, and so loses its shards. */
+    private static final long RECONNECT_TIMEOUT_NANOS = 1_500_000_000;
     /**
      * The SQLSTATE prefixes of failures that need an operator: a rejected connection, an unsupported feature, an invalid
      * parameter, failed authentication, a missing database, a missing privilege or table, and fenceq's own refusals.
@@ -56,8 +59,8 @@ public final class PostgresStore implements Store {
     public static CompletableFuture<Store> connect(
             ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount, WriteTimeouts timeouts) {
         return connect(storeThread, url, timeouts, connection -> {
+            if (!url.acceptsAsynchronousStandbys()) DataLossDetector.checkStandbysAreSynchronous(connection);
             Schema.migrate(connection, shardCount);
-            Schema.warnOfAsynchronousStandbys(connection);
         });
     }
 
@@ -98,9 +101,15 @@ public final class PostgresStore implements Store {
             throws IOException, InterruptedException {
         String loggedFailure = null;
         while (true) {
-            try (Connection connection = url.openConnection()) {
-                initializer.initializeSchema(connection);
-                return Schema.checkDatabase(connection);
+            try {
+                StoreLayout layout;
+                try (Connection connection = Session.openConfiguredConnection(url)) {
+                    initializer.initializeSchema(connection);
+                    layout = Schema.checkDatabase(connection);
+                }
+                // A refusal of the later sessions would not stop the broker.
+                Session.open(url, layout, new DataLossDetector()).close();
+                return layout;
             } catch (SQLException e) {
                 String state = String.valueOf(e.getSQLState());
                 if (PERMANENT_STATES.stream().anyMatch(state::startsWith)) throw describeFailure(url, e);
@@ -124,13 +133,14 @@ public final class PostgresStore implements Store {
         timeoutInjector = new TimeoutInjector(timeouts, storeThread);
         if (timeouts.rate() > 0) LOG.warn("Fault injection is on: {}", timeouts);
         CommitTails tails = new CommitTails(layout.getShardCount());
-        CommitWriter writer = new CommitWriter(tails);
-        threads.add(new SessionThread("membership", url, layout, membership::pollRepeatedly));
+        var lossDetector = new DataLossDetector();
+        CommitWriter writer = new CommitWriter(tails, lossDetector);
         // One writer, so that requests are applied and answered in order.
         threads.add(new SessionThread(
                 "writer",
                 url,
                 layout,
+                lossDetector,
                 session -> writes.serveRequests(
                         MAX_WRITES_PER_TRANSACTION, operations -> writer.writeOperations(session, operations))));
         for (int i = 0; i < READER_COUNT; i++) {
@@ -138,6 +148,7 @@ public final class PostgresStore implements Store {
                     "reader-" + i,
                     url,
                     layout,
+                    lossDetector,
                     session -> reads.serveRequests(1, new RowReader(session, tails)::readOperations)));
         }
         for (int i = 0; i < CHECKPOINTER_COUNT; i++) {
@@ -146,8 +157,18 @@ public final class PostgresStore implements Store {
                     "checkpointer-" + i,
                     url,
                     layout,
+                    lossDetector,
                     session -> new Checkpointer(session, tails).runPeriodically(threadIndex, CHECKPOINTER_COUNT)));
         }
+        List<SessionThread> dataThreads = List.copyOf(threads);
+        BooleanSupplier hasAllConnections =
+                () -> dataThreads.stream().allMatch(thread -> thread.wasConnectedWithin(RECONNECT_TIMEOUT_NANOS));
+        threads.add(new SessionThread(
+                "membership",
+                url,
+                layout,
+                lossDetector,
+                session -> membership.pollRepeatedly(session, hasAllConnections)));
     }
 
     @Override

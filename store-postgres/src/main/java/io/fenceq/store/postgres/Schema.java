@@ -49,6 +49,7 @@ final class Schema {
                 statement.execute("INSERT INTO fenceq.migrations VALUES (" + version + ")");
             }
             if (storedVersion == 0) createCluster(statement, shardCount);
+            if (!hasTable(statement, "timeline")) DataLossDetector.createTable(statement);
         }
         connection.commit();
         connection.setAutoCommit(true);
@@ -60,7 +61,7 @@ final class Schema {
             long version = readVersion(statement);
             if (version == 0) {
                 migrate(connection, shardCount);
-            } else if (version < VERSION) {
+            } else if (version < VERSION || !hasTable(statement, "timeline")) {
                 throw createRefusal("the store is not empty: it holds a cluster of an earlier release");
             }
         }
@@ -92,23 +93,6 @@ final class Schema {
         }
     }
 
-    /** An asynchronous standby is not refused, because it loses nothing unless it is promoted. */
-    static void warnOfAsynchronousStandbys(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            long standbyCount = queryLong(
-                    statement,
-                    "SELECT count(*) FROM pg_stat_replication WHERE current_setting('synchronous_standby_names') = ''"
-                            // A subscriber of a publication is not a standby.
-                            + " AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND active_pid = pid)");
-            if (standbyCount > 0) {
-                LOG.warn(
-                        "The server has {} replication connections, but synchronous_standby_names is empty."
-                                + " A failover to an asynchronous standby can lose confirmed commits",
-                        standbyCount);
-            }
-        }
-    }
-
     static SQLException createRefusal(String reason) {
         return new SQLException(reason, REFUSED_STATE);
     }
@@ -121,11 +105,18 @@ final class Schema {
     }
 
     private static long readVersion(Statement statement) throws SQLException {
-        if (queryLong(statement, "SELECT count(to_regclass('fenceq.migrations'))") == 0) return 0;
+        if (!hasTable(statement, "migrations")) return 0;
         return queryLong(statement, "SELECT coalesce(max(version), 0) FROM fenceq.migrations");
     }
 
-    private static long queryLong(Statement statement, String sql) throws SQLException {
+    private static boolean hasTable(Statement statement, String name) throws SQLException {
+        return queryLong(
+                        statement,
+                        "SELECT count(*) FROM pg_tables WHERE schemaname = 'fenceq' AND tablename = '" + name + "'")
+                > 0;
+    }
+
+    static long queryLong(Statement statement, String sql) throws SQLException {
         try (ResultSet result = statement.executeQuery(sql)) {
             result.next();
             return result.getLong(1);

@@ -14,15 +14,29 @@ final class Session implements AutoCloseable {
     /**
      * The tables change size far faster than their statistics, so the planner is restricted to nested loops over
      * indexes. These also lock shards in the order of the parameters, which is ascending. The timeouts bound how long a
-     * paused or disconnected broker holds locks.
+     * paused or disconnected broker holds locks. The other settings override defaults of the server, database or role.
      */
     private static final String SETTINGS = """
-            SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
-            SET enable_mergejoin = off; SET jit = off; SET max_parallel_workers_per_gather = 0;
+            SET statement_timeout = 0; SET search_path = pg_catalog;
+            SELECT set_config(name, '0', false) FROM unnest(ARRAY['idle_session_timeout', 'transaction_timeout']) name
+              WHERE current_setting(name, true) IS NOT NULL;
+            SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
+            SET enable_indexscan = on; SET enable_tidscan = on; SET enable_nestloop = on;
+            SET jit = off; SET max_parallel_workers_per_gather = 0; SET standard_conforming_strings = on;
             SET plan_cache_mode = force_generic_plan; SET default_transaction_isolation = 'read committed';
             SET client_min_messages = warning; SET lock_timeout = '3s'; SET idle_in_transaction_session_timeout = '2s';
-            SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET tcp_keepalives_count = 5
+            SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET tcp_keepalives_count = 5;
+            SET tcp_user_timeout = '10s'
             """;
+
+    /** No server timeout applies to a session whose client stalls between the protocol messages of one statement. */
+    private static final String TERMINATE_STALLED_SESSIONS = """
+            SELECT pg_terminate_backend(pid) FROM pg_stat_activity a
+            WHERE (datname, usename) = (current_database(), current_user) AND backend_xid IS NOT NULL
+              AND state = 'active' AND wait_event IN ('ClientRead', 'ClientWrite')
+              AND abs(extract(epoch FROM clock_timestamp() - query_start)) > 3
+              AND EXISTS (SELECT FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+                WHERE l.pid = a.pid AND c.relnamespace = 'fenceq'::regnamespace AND l.mode <> 'AccessShareLock')""";
 
     interface RowHandler {
         void handleRow(ResultSet row) throws SQLException;
@@ -38,14 +52,29 @@ final class Session implements AutoCloseable {
         this.connection = connection;
     }
 
+    /** Every connection starts here, so that none depends on the server's defaults. */
+    static Connection openConfiguredConnection(DatabaseUrl url) throws SQLException {
+        Connection connection = url.openConnection();
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(SETTINGS);
+            // The driver would report the warnings of the connection's start as those of a commit.
+            connection.clearWarnings();
+            return connection;
+        } catch (SQLException | RuntimeException e) {
+            closeConnection(connection);
+            throw e;
+        }
+    }
+
     /** Connects, and refuses a database that is unsafe or does not hold the cluster of {@code layout}. */
-    static Session open(DatabaseUrl url, StoreLayout layout) throws SQLException {
-        Session session = new Session(url.openConnection());
-        try (Statement statement = session.connection.createStatement()) {
+    static Session open(DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector) throws SQLException {
+        Session session = new Session(openConfiguredConnection(url));
+        try {
             if (!Schema.checkDatabase(session.connection).equals(layout)) {
                 throw Schema.createRefusal("the database now holds another cluster; restart this broker to join it");
             }
-            statement.execute(SETTINGS);
+            session.executeQuery(TERMINATE_STALLED_SESSIONS, row -> {});
+            lossDetector.checkNewSession(session);
             return session;
         } catch (SQLException | RuntimeException e) {
             session.close();

@@ -18,19 +18,26 @@ final class SessionThread implements AutoCloseable {
     }
 
     private final Thread thread;
+    private volatile boolean hasConnected;
+    private volatile long disconnectedAtNanos;
     private volatile @Nullable Session session;
     private @Nullable String loggedFailure;
 
-    SessionThread(String name, DatabaseUrl url, StoreLayout layout, Job job) {
-        thread = new Thread(() -> runUntilClosed(url, layout, job), "fenceq-postgres-" + name);
+    SessionThread(String name, DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector, Job job) {
+        thread = new Thread(() -> runUntilClosed(url, layout, lossDetector, job), "fenceq-postgres-" + name);
         thread.setDaemon(true);
         thread.start();
     }
 
-    private void runUntilClosed(DatabaseUrl url, StoreLayout layout, Job job) {
+    /** Returns whether this thread has a connection, or had one less than {@code durationNanos} ago. */
+    boolean wasConnectedWithin(long durationNanos) {
+        return session != null || (hasConnected && System.nanoTime() - disconnectedAtNanos < durationNanos);
+    }
+
+    private void runUntilClosed(DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector, Job job) {
         try {
             while (true) {
-                try (Session opened = Session.open(url, layout)) {
+                try (Session opened = Session.open(url, layout, lossDetector)) {
                     session = opened;
                     if (Thread.interrupted()) return;
                     if (loggedFailure != null) LOG.info("Reconnected to {}", url);
@@ -42,6 +49,11 @@ final class SessionThread implements AutoCloseable {
                     loggedFailure = e.getMessage();
                 } catch (RuntimeException e) {
                     LOG.error("Unexpected failure; reconnecting to {}", url, e);
+                }
+                if (session != null) {
+                    disconnectedAtNanos = System.nanoTime();
+                    hasConnected = true;
+                    session = null;
                 }
                 Thread.sleep(RECONNECT_INTERVAL_MILLIS);
             }

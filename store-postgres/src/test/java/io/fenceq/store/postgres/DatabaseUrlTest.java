@@ -43,6 +43,16 @@ class DatabaseUrlTest {
                 "jdbc:postgresql://localhost/tasks;password=secret",
                 "jdbc:postgresql://localhost:99999/tasks?password=secret",
                 "jdbc:postgresql://localhost/tasks?password=%secret",
+                "jdbc:postgresql://localhost/?dbname=tasks&password=secret",
+                "jdbc:postgresql://localhost/tasks?host=secret",
+                "jdbc:postgresql://localhost/tasks?service=secret",
+                "jdbc:postgresql://localhost/tasks?password=a&secret",
+                "jdbc:postgresql://localhost/tasks?sslMode=verify-full",
+                "jdbc:postgresql://localhost/tasks?sslmode=verify_full",
+                "jdbc:postgresql://localhost/tasks?ssl=yes",
+                "jdbc:postgresql://localhost/tasks?connectTimeout=2;password=secret",
+                "jdbc:postgresql://localhost/tasks?targetServerType=any",
+                "jdbc:postgresql://localhost/tasks?acceptAsynchronousStandbys=yes",
                 "jdbc:mysql://localhost/tasks?password=secret"
             })
     void refusesMalformedUrlWithoutQuotingIt(String url) {

@@ -16,6 +16,7 @@ import io.fenceq.store.MembershipView;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.WriteTimeouts;
@@ -40,6 +41,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -47,8 +50,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** What is particular to PostgreSQL. Each test has a database of its own. */
 @RequiresPostgres
@@ -56,7 +61,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostgresStoreTest {
     private static final int SHARD_COUNT = 4;
     private static final long OWNER = 7;
-    private static final WriteOperation ACQUIRE = new WriteOperation.AcquireLease(0, OWNER, 0, "a", 1);
+    static final WriteOperation ACQUIRE = new WriteOperation.AcquireLease(0, OWNER, 0, "a", 1);
+    private static final String COUNT_BLOCKED_SESSIONS =
+            "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
     private static LocalPostgres server;
     private static int databaseCount;
 
@@ -89,8 +96,10 @@ class PostgresStoreTest {
         storeThread.shutdownNow();
     }
 
-    @Test
-    void createsOneClusterWhenBrokersStartTogether() {
+    @ParameterizedTest
+    @ValueSource(strings = {"read committed", "repeatable read", "serializable"})
+    void createsOneClusterWhenBrokersStartTogether(String defaultIsolation) {
+        executeSql("ALTER DATABASE " + database + " SET default_transaction_isolation = '" + defaultIsolation + "'");
         var url = DatabaseUrl.parse(server.getUrl(database));
         var connections = IntStream.range(0, 4)
                 .mapToObj(index -> PostgresStore.connect(storeThread, url, SHARD_COUNT, WriteTimeouts.NONE))
@@ -109,12 +118,13 @@ class PostgresStoreTest {
     @Test
     void keepsConnectingAfterTransientServerError() throws Exception {
         connect().close();
-        var url = DatabaseUrl.parse(server.getUrl(database) + "&options=-c%20lock_timeout=20");
+        var url = DatabaseUrl.parse(server.getUrl(database));
         try (Connection connection = server.openConnection(database);
                 Statement statement = connection.createStatement()) {
             statement.execute("BEGIN; LOCK fenceq.migrations");
             var pending = PostgresStore.connect(storeThread, url, SHARD_COUNT, WriteTimeouts.NONE);
-            assertThrows(TimeoutException.class, () -> pending.get(1, TimeUnit.SECONDS));
+            // Longer than the session's lock_timeout.
+            assertThrows(TimeoutException.class, () -> pending.get(4, TimeUnit.SECONDS));
             statement.execute("COMMIT");
             stores.add(new BlockingStore(pending.get(), storeThread));
         }
@@ -189,11 +199,7 @@ class PostgresStoreTest {
 
     @Test
     void worksAsSchemaOwnerAndReportsWrongPasswordWithoutIt() throws Exception {
-        executeSql("CREATE ROLE broker LOGIN PASSWORD 'right&secret'");
-        executeSql("CREATE SCHEMA fenceq AUTHORIZATION broker");
-        Path rules = server.getDataDirectory().resolve("pg_hba.conf");
-        Files.writeString(rules, "host all broker 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
-        server.changeSetting("log_min_duration_statement", "1h"); // Waits for a reload, which includes the rules.
+        createRoleWithPassword("broker");
         String url = server.getUrl(database) + "&user=broker";
 
         assertRefused(url, "password");
@@ -338,6 +344,160 @@ class PostgresStoreTest {
         }
     }
 
+    /** Only a server before 15.15 can fail this test; later ones recheck a ctid by themselves. */
+    @Test
+    void keepsRowThatReplacesExpiredRowDuringSweep() throws Exception {
+        BlockingStore store = connect();
+        store.write(ACQUIRE);
+        executeSql("INSERT INTO fenceq.rows VALUES (0, 0, 'replaced', ''), (0, 0, 'expired', '')");
+        AtomicLong sequence = new AtomicLong();
+        Function<String, Supplier<Long>> commitAndQuery = query -> () -> {
+            store.write(createCommit(sequence.incrementAndGet(), "a"));
+            return executeSql(query);
+        };
+        try (Connection connection = server.openConnection(database);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; UPDATE fenceq.rows SET expires_at_millis = NULL WHERE key = 'replaced'");
+            retryUntil(
+                    commitAndQuery.apply(COUNT_BLOCKED_SESSIONS + " AND query LIKE 'WITH deleted%'"),
+                    count -> count > 0);
+            statement.execute("COMMIT");
+        }
+
+        retryUntil(commitAndQuery.apply("SELECT count(*) FROM fenceq.rows WHERE key = 'expired'"), count -> count == 0);
+        assertEquals(1, executeSql("SELECT count(*) FROM fenceq.rows WHERE key = 'replaced'"));
+    }
+
+    @Test
+    void ignoresWarningAtConnectionStart() throws Exception {
+        executeSql("ALTER DATABASE " + database + " SET default_text_search_config = 'public.dropped'");
+        connect().write(ACQUIRE);
+        BlockingStore store = connect();
+        AtomicLong epoch = new AtomicLong(1);
+
+        // Like an owner, this raises the epoch with each attempt, so that each needs the row lock.
+        WriteResult result = retryUntil(
+                () -> writeOnce(
+                                store,
+                                new WriteOperation.Commit(0, OWNER, epoch.incrementAndGet(), 1, 0, Mutations.EMPTY))
+                        .join(),
+                candidate -> !candidate.equals(WriteResult.UNKNOWN));
+
+        assertEquals(new WriteResult.Committed(1), result);
+    }
+
+    @Test
+    void finishesCheckpointThatExceedsDefaultStatementTimeout() throws Exception {
+        connect().close();
+        executeSql("""
+                CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1.1); RETURN NEW; END';
+                CREATE TRIGGER delay_row BEFORE INSERT ON fenceq.rows FOR EACH ROW EXECUTE FUNCTION delay_row()""");
+        BlockingStore store =
+                connect(server.getUrl(database) + "&options=-c%20statement_timeout=1s", WriteTimeouts.NONE);
+        store.write(ACQUIRE);
+        store.write(createCommit(1, "a"));
+
+        retryUntil(() -> executeSql("SELECT count(*) FROM fenceq.commits"), count -> count == 0);
+        assertEquals("a", readValue(store, 1));
+    }
+
+    @Test
+    void leavesMembershipWhileOneConnectionIsMissing() throws Exception {
+        executeSql("CREATE ROLE limited LOGIN; CREATE SCHEMA fenceq AUTHORIZATION limited");
+        BlockingStore store = connect(server.getUrl(database) + "&user=limited", WriteTimeouts.NONE);
+        connect();
+        store.write(ACQUIRE);
+        store.sendHeartbeatsUntil(createMember("a"), view -> !view.members().isEmpty());
+        Store connection = store.callOnStoreThread(Function.identity());
+        var unused = storeThread.scheduleWithFixedDelay(
+                () -> connection.sendHeartbeat(createMember("a"), view -> {}), 0, 20, TimeUnit.MILLISECONDS);
+
+        executeSql("ALTER ROLE limited CONNECTION LIMIT 5");
+        assertEquals(
+                1,
+                executeSql(
+                        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'limited' AND query LIKE 'WITH swapped%'"));
+        assertEquals(WriteResult.UNKNOWN, writeOnce(store, createCommit(1, "a")).join());
+        waitForMemberCount(0);
+
+        executeSql("ALTER ROLE limited CONNECTION LIMIT -1");
+        waitForMemberCount(1);
+    }
+
+    @Test
+    void removesClosedAndSilentMembersAfterBackwardClockStep() throws Exception {
+        List<BlockingStore> members = List.of(connect(), connect());
+        executeSql("""
+                CREATE FUNCTION public.clock_timestamp() RETURNS timestamptz LANGUAGE sql
+                  AS $$SELECT pg_catalog.clock_timestamp() + interval '1 hour'$$;
+                ALTER FUNCTION fenceq.update_membership SET search_path = public, pg_catalog""");
+        members.get(0).sendHeartbeatsUntil(createMember("closed"), view -> true);
+        members.get(1).sendHeartbeatsUntil(createMember("silent"), view -> true);
+
+        executeSql("ALTER FUNCTION fenceq.update_membership RESET search_path");
+        members.get(0).close();
+
+        waitForMemberCount(0);
+    }
+
+    @Test
+    void connectsWhileAnotherClientStallsInMigration() throws Exception {
+        var stalled = PostgresStore.connect(
+                storeThread,
+                DatabaseUrl.parse(server.getUrl(database) + "&socketFactory=" + StallingSocketFactory.class.getName()
+                        + "&socketFactoryArg=CREATE+SCHEMA"),
+                SHARD_COUNT,
+                WriteTimeouts.NONE);
+        try {
+            StallingSocketFactory.STALLED_WRITES.acquire();
+
+            assertInstanceOf(WriteResult.Acquired.class, connect().write(ACQUIRE));
+        } finally {
+            stalled.cancel(false);
+        }
+    }
+
+    @Test
+    void takesShardFromClientThatStallsWithinStatement() throws Exception {
+        BlockingStore store = connect();
+        try (Connection connection = server.openConnection(database);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; SELECT FROM fenceq.leases FOR UPDATE");
+            connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY fenceq.rows FROM STDIN");
+
+            assertInstanceOf(WriteResult.Acquired.class, store.write(ACQUIRE));
+        }
+    }
+
+    @Test
+    void readsPasswordFileForEachHost(@TempDir Path directory) throws Exception {
+        createRoleWithPassword("several_hosts");
+        Path file = Files.writeString(
+                directory.resolve("pgpass"), "127.0.0.1:" + server.getPort() + ":*:several_hosts:right&secret\n");
+        System.setProperty("org.postgresql.pgpassfile", file.toString());
+        try (var stopped = new LocalPostgres()) {
+            String url = server.getUrl(database).replace("//", "//127.0.0.1:" + stopped.getPort() + ",")
+                    + "&user=several_hosts";
+
+            assertInstanceOf(
+                    WriteResult.Acquired.class, connect(url, WriteTimeouts.NONE).write(ACQUIRE));
+        } finally {
+            System.clearProperty("org.postgresql.pgpassfile");
+        }
+    }
+
+    private void createRoleWithPassword(String role) throws Exception {
+        executeSql("CREATE ROLE " + role + " LOGIN PASSWORD 'right&secret'");
+        executeSql("CREATE SCHEMA fenceq AUTHORIZATION " + role);
+        Path rules = server.getDataDirectory().resolve("pg_hba.conf");
+        Files.writeString(rules, "host all " + role + " 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
+        server.changeSetting("syslog_ident", role); // Waits for a reload, which includes the rules.
+    }
+
+    private void waitForMemberCount(int expectedCount) {
+        retryUntil(() -> executeSql("SELECT count(*) FROM fenceq.members"), count -> count == expectedCount);
+    }
+
     private BlockingStore connect() throws Exception {
         return connect(server.getUrl(database), WriteTimeouts.NONE);
     }
@@ -372,7 +532,7 @@ class PostgresStoreTest {
         }
     }
 
-    private static CompletableFuture<WriteResult> writeOnce(BlockingStore store, WriteOperation operation) {
+    static CompletableFuture<WriteResult> writeOnce(BlockingStore store, WriteOperation operation) {
         return store.callOnStoreThread(connection -> {
             CompletableFuture<WriteResult> result = new CompletableFuture<>();
             connection.write(0, List.of(operation), results -> result.complete(results.get(0)));
@@ -380,7 +540,7 @@ class PostgresStoreTest {
         });
     }
 
-    private static WriteOperation createCommit(long sequence, String value) {
+    static WriteOperation createCommit(long sequence, String value) {
         Mutations.Builder mutations = new Mutations.Builder();
         mutations.put(new byte[] {1}, value.getBytes(UTF_8), Mutations.NEVER_EXPIRES);
         return new WriteOperation.Commit(0, OWNER, 1, sequence, 0, mutations.build());

@@ -1,0 +1,28 @@
+# Brokers resumed after an asynchronous promotion
+
+Found by an independent tester (a model).
+
+**How it showed.** After a lagging standby was promoted, the brokers exited, were restarted and reported `healthy`. 1,482 of 6,472 confirmed tasks were missing, and task IDs
+and fencing tokens were reused.
+
+**Cause.** An asynchronous standby got only a warning, and only the memory of a running broker knew of the loss.
+
+**Fix.** A broker does not start beside only asynchronous standbys unless its URL accepts them. The table `fenceq.timeline` records the timeline, the OIDs and the
+synchronous standbys, and each copy of the database carries that record. Every new session compares it with the server, and the stored leases with those that its broker has
+seen committed. A verdict is stored in the same row and is a condition of every write. Backups ignore it, so backup and restore is the way on.
+
+Rejected options:
+
+- An exit status that prevents restarts helps only under systemd, and only a broker that was running.
+- Raising the epochs after every promotion would invalidate receipts and move IDs above 2^53 in a lossless failover.
+- Refusing a promoted standby of unknown name would stop ordinary synchronous failovers under roles without `pg_monitor`.
+- A schema version 4 would lock out brokers of 0.4.0 during a rolling upgrade.
+
+**What remains.** Suppose that a synchronous standby stops, the primary later commits without it, and all brokers stop before it is promoted. Its files are then the
+same as if the primary had failed when the standby stopped, which must need no operator. Brokers have no durable state, so they cannot tell the two apart. The same holds for a
+snapshot of the primary's disk. The manual lists these cases.
+
+**Cost.** One more statement per membership poll, a read of one row per write statement, and of all leases per new connection. A lossless switchover to an
+asynchronous standby, or a move by `pg_dump`, now needs a backup and restore.
+
+**Test.** `DataLossDetectorTest`. Its `refusesFormerSynchronousStandbyWithoutRunningClient` is the expected failure for what remains.

@@ -1,0 +1,155 @@
+package io.fenceq.store.postgres;
+
+import io.fenceq.store.LeaseRecord;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Refuses a database that has lost confirmed writes, or may have. Thread safe.
+ *
+ * <p>The one row of {@code fenceq.timeline} records where brokers last used the database, and which standbys were
+ * synchronous. Every copy carries that row, so it can be judged without any broker's memory. A running broker also
+ * compares the leases with those that it has seen committed. A verdict is permanent: it is stored in {@code loss_reason}.
+ */
+final class DataLossDetector {
+    /** A condition of every write. */
+    static final String HAS_NO_LOSS = "(SELECT loss_reason IS NULL FROM fenceq.timeline)";
+
+    /** Excludes subscribers and backups. Without pg_read_all_stats, only application_name and pid are visible. */
+    private static final String STANDBYS = """
+            pg_stat_replication WHERE state IS DISTINCT FROM 'backup'
+              AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
+              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND active_pid = pid)""";
+
+    /** pg_upgrade changes system_id and keeps table_oids. A dump or a subscription changes table_oids. */
+    private static final String CURRENT_IDENTITY = """
+            SELECT system_identifier AS system_id, left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) AS timeline_id,
+              (SELECT oid FROM pg_database WHERE datname = current_database()) AS database_oid,
+              ARRAY['fenceq.cluster'::regclass::oid, 'fenceq.leases'::regclass::oid] AS table_oids
+            FROM pg_control_system()""";
+
+    /** synchronous_names is null while no synchronous standby is connected, or without pg_read_all_stats. */
+    private static final String CURRENT_REPLICATION = """
+            SELECT current_setting('synchronous_standby_names') <> '' AS is_synchronous,
+              array_agg(DISTINCT application_name) AS synchronous_names
+            FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')""";
+
+    /** The application_name with which this server was a standby. No row without primary_conninfo or pg_read_all_settings. */
+    private static final String OWN_STANDBY_NAME = """
+            SELECT coalesce(substring(setting FROM '\\mapplication_name *= *''([^'']+)'),
+              substring(setting FROM '\\mapplication_name *= *([^ &]+)'),
+              nullif(current_setting('cluster_name'), ''), 'walreceiver')::name::text
+            FROM pg_settings WHERE name = 'primary_conninfo' AND setting <> ''""";
+
+    /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
+    private static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
+
+    private static final String UPDATE_IDENTITY = """
+            UPDATE fenceq.timeline t
+            SET (system_id, timeline_id, database_oid, table_oids) = (c.system_id, c.timeline_id, c.database_oid, c.table_oids),
+              loss_reason = CASE
+                WHEN t.table_oids <> c.table_oids OR (t.system_id = c.system_id AND t.database_oid <> c.database_oid)
+                  THEN 'it is a copy of another database'
+                WHEN t.system_id <> c.system_id THEN NULL
+                WHEN EXISTS (SELECT FROM pg_settings WHERE name ~ '^recovery_target(|_lsn|_name|_time|_xid)$' AND setting <> '')
+                  THEN 'it was recovered to a point in time'
+                WHEN current_setting('restore_command') <> '' AND pg_last_wal_receive_lsn() IS NULL
+                  AND (pg_last_wal_replay_lsn() IS NOT NULL OR standby_name IS NULL)
+                  THEN 'it was recovered from an archive'
+                WHEN NOT t.is_synchronous OR standby_name <> ALL (t.synchronous_names)
+                  THEN 'a standby that was not synchronous has been promoted'
+              END
+            FROM (%s) c, (SELECT (%s) AS standby_name) s
+            WHERE t.loss_reason IS NULL AND (t.system_id, t.timeline_id, t.database_oid, t.table_oids)
+              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(CURRENT_IDENTITY, OWN_STANDBY_NAME) + COMMIT_LOCALLY;
+
+    private static final String RECORD_LOSS =
+            "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL" + COMMIT_LOCALLY;
+
+    private static final String READ_LOSS_REASON =
+            "SELECT loss_reason FROM fenceq.timeline WHERE loss_reason IS NOT NULL";
+
+    /** Nothing is confirmed while the synchronous standbys are disconnected, so their names stay. */
+    private static final String UPDATE_REPLICATION = """
+            WITH updated AS (
+              UPDATE fenceq.timeline t
+              SET is_synchronous = c.is_synchronous, synchronous_names = coalesce(c.synchronous_names, t.synchronous_names)
+              FROM (%s) c
+              WHERE t.is_synchronous <> c.is_synchronous
+                OR t.synchronous_names IS DISTINCT FROM coalesce(c.synchronous_names, t.synchronous_names)
+            ) %s""".formatted(CURRENT_REPLICATION, READ_LOSS_REASON);
+
+    private final Map<Integer, LeaseRecord> committedLeasesByShard = new ConcurrentHashMap<>();
+
+    /** The table is no migration, because brokers of 0.4.0 would refuse a newer schema during a rolling upgrade. */
+    static void createTable(Statement statement) throws SQLException {
+        statement.execute("CREATE TABLE fenceq.timeline AS SELECT *, NULL::text AS loss_reason FROM (%s) i, (%s) r"
+                .formatted(CURRENT_IDENTITY, CURRENT_REPLICATION));
+        statement.execute("ALTER TABLE fenceq.timeline REPLICA IDENTITY FULL");
+    }
+
+    /** Throws if the server has physical standbys, and waits for none of them. */
+    static void checkStandbysAreSynchronous(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            if (Schema.queryLong(
+                            statement,
+                            "SELECT count(*) FROM " + STANDBYS
+                                    + " AND current_setting('synchronous_standby_names') = ''")
+                    > 0) {
+                throw Schema.createRefusal(
+                        "the server has only asynchronous standbys, whose promotion loses confirmed writes; set synchronous_standby_names, or accept that risk with the URL parameter "
+                                + DatabaseUrl.ACCEPT_ASYNCHRONOUS_STANDBYS + "=true");
+            }
+        }
+    }
+
+    /** {@code lease} has been committed, also on the synchronous standbys. */
+    void recordCommittedLease(int shard, LeaseRecord lease) {
+        committedLeasesByShard.put(shard, lease);
+    }
+
+    /** A server cannot lose a commit without closing its sessions, so only a new session needs this check. */
+    void checkNewSession(Session session) throws SQLException {
+        // The copy precedes the query's snapshot.
+        Map<Integer, LeaseRecord> expectedLeases = Map.copyOf(committedLeasesByShard);
+        List<Integer> outdatedShards = new ArrayList<>();
+        session.executeQuery("SELECT shard, " + CommitWriter.LEASE_COLUMNS + " FROM fenceq.leases", row -> {
+            int shard = row.getInt("shard");
+            if (!canFollow(CommitWriter.readLease(row), expectedLeases.getOrDefault(shard, LeaseRecord.INITIAL)))
+                outdatedShards.add(shard);
+        });
+        if (!outdatedShards.isEmpty()) {
+            session.executeQuery(
+                    RECORD_LOSS,
+                    row -> {},
+                    "it lacks commits that a broker has seen in " + outdatedShards.size() + " of its shards");
+        }
+        session.executeQuery(UPDATE_IDENTITY, row -> {});
+        throwOnLoss(session, READ_LOSS_REASON);
+    }
+
+    /** Records which standbys are synchronous, and throws if any broker has recorded a loss. */
+    static void updateReplicationState(Session session) throws SQLException {
+        throwOnLoss(session, UPDATE_REPLICATION);
+    }
+
+    private static boolean canFollow(LeaseRecord stored, LeaseRecord earlier) {
+        return stored.lastSequence() >= earlier.lastSequence()
+                && (stored.owner() == earlier.owner()
+                        ? stored.epoch() >= earlier.epoch()
+                        : stored.tenureEpoch() > earlier.epoch());
+    }
+
+    private static void throwOnLoss(Session session, String query) throws SQLException {
+        session.executeQuery(query, row -> {
+            throw Schema.createRefusal(
+                    "the database may have lost confirmed writes, because " + row.getString(1)
+                            + "; stop the brokers, and move it to a new database with `fenceq backup create` and `fenceq backup restore`, so that no task ID is reused");
+        });
+    }
+}

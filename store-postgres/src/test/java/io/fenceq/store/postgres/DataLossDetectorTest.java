@@ -1,0 +1,205 @@
+package io.fenceq.store.postgres;
+
+import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
+import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
+import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.KnownIssue;
+import io.fenceq.store.testing.RequiresPostgres;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Promotions, recoveries and copies of a database. */
+@RequiresPostgres
+@Timeout(300)
+class DataLossDetectorTest {
+    private final ScheduledExecutorService storeThread = Executors.newSingleThreadScheduledExecutor();
+    private final List<BlockingStore> stores = new ArrayList<>();
+    private LocalPostgres primary;
+    private LocalPostgres standby;
+    private BlockingStore store;
+
+    /** The standby is asynchronous, and connects after the client. */
+    @BeforeEach
+    void startServers() throws Exception {
+        primary = new LocalPostgres();
+        standby = new LocalPostgres();
+        primary.startAsPrimary();
+        store = connectClient(getUrl());
+        store.write(ACQUIRE);
+        store.write(createCommit(1, "replicated"));
+        standby.startAsStandby(primary, "first");
+    }
+
+    @AfterEach
+    void stopServers() {
+        stores.forEach(BlockingStore::close);
+        storeThread.shutdownNow();
+        primary.close();
+        standby.close();
+    }
+
+    @Test
+    void requiresAcceptanceOfAsynchronousStandbyAndRefusesItsPromotion() throws Exception {
+        String acceptingUrl = getUrl() + "&acceptAsynchronousStandbys=true";
+        assertRefused(getUrl(), "acceptAsynchronousStandbys=true");
+        connectClient(acceptingUrl).close();
+        primary.kill();
+        primary.restart();
+        primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication");
+        assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "replicated")));
+
+        commitWithoutStandby();
+        store.close();
+        promoteStandby(standby);
+
+        assertRefused(acceptingUrl, "a standby that was not synchronous");
+        try (var exporter = new PostgresExporter(DatabaseUrl.parse(getUrl()))) {
+            assertEquals(1, exporter.exportShard(0, rows -> {}).lastSequence());
+        }
+    }
+
+    @Test
+    void acceptsOnlySynchronousOneOfTwoStandbys() throws Exception {
+        try (var synchronous = new LocalPostgres()) {
+            synchronous.startAsStandby(primary, "second");
+            setSynchronousStandby("second");
+            standby.kill();
+            store.write(createCommit(2, "confirmed"));
+            store.close();
+            synchronous.kill();
+            promoteStandby(standby);
+            promoteStandby(synchronous);
+
+            assertRefused(getUrl(), "a standby that was not synchronous");
+            assertEquals(
+                    new WriteResult.Committed(3),
+                    connectClient(synchronous.getUrl("postgres")).write(createCommit(3, "next")));
+        }
+    }
+
+    @Test
+    void recordsLossThatOnlyRunningClientCanSee() throws Exception {
+        setSynchronousStandby("first");
+        commitWithoutStandby();
+        promoteStandby(standby);
+
+        standby.waitUntilTrue("SELECT loss_reason IS NOT NULL FROM fenceq.timeline");
+        store.close();
+
+        assertRefused(getUrl(), "lacks commits that a broker has seen");
+    }
+
+    /** The standby's files are the same as if the primary had failed when the standby stopped. */
+    @Test
+    void refusesFormerSynchronousStandbyWithoutRunningClient() throws Exception {
+        setSynchronousStandby("first");
+        commitWithoutStandby();
+        store.close();
+        promoteStandby(standby);
+
+        KnownIssue.expectFailure("the database was accepted", () -> assertRefused(getUrl(), "lost confirmed writes"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"recovery_target = immediate, a point in time", "'', an archive"})
+    void refusesRecoveredCopyOfSynchronousCluster(String setting, String expectedReason) throws Exception {
+        setSynchronousStandby("first");
+        store.close();
+        // Moves the point at which the standby's recovery is consistent beyond the record of the synchronous standby.
+        executeSql(primary, "CHECKPOINT; CREATE TABLE after_checkpoint ()");
+        standby.waitUntilTrue("SELECT to_regclass('after_checkpoint') IS NOT NULL");
+        executeSql(standby, "CHECKPOINT");
+        standby.kill();
+        primary.kill();
+        Files.move(
+                standby.getDataDirectory().resolve("standby.signal"),
+                standby.getDataDirectory().resolve("recovery.signal"));
+        Files.writeString(
+                standby.getDataDirectory().resolve("postgresql.conf"),
+                "restore_command = 'false'\nrecovery_target_action = promote\n" + setting + "\n",
+                StandardOpenOption.APPEND);
+        standby.restart();
+
+        assertRefused(getUrl(), expectedReason);
+    }
+
+    @Test
+    void refusesCopyOfDatabaseOrTablesAndStopsOpenSessions() throws Exception {
+        standby.kill();
+        primary.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_replication");
+        executeSql(primary, "CREATE DATABASE original");
+        connectClient(primary.getUrl("original")).close();
+        executeSql(primary, "CREATE DATABASE duplicate TEMPLATE original");
+        assertRefused(primary.getUrl("duplicate"), "a copy of another database");
+
+        executeSql(
+                primary,
+                "ALTER TABLE fenceq.cluster RENAME TO dumped; CREATE TABLE fenceq.cluster AS TABLE fenceq.dumped");
+        assertRefused(getUrl(), "a copy of another database");
+        assertEquals(
+                WriteResult.UNKNOWN,
+                writeOnce(store, createCommit(2, "refused")).join());
+    }
+
+    private void setSynchronousStandby(String name) throws Exception {
+        primary.changeSetting("synchronous_standby_names", '"' + name + '"');
+        standby.waitUntilTrue("SELECT is_synchronous AND synchronous_names = '{" + name + "}' FROM fenceq.timeline");
+    }
+
+    private void commitWithoutStandby() throws Exception {
+        standby.kill();
+        primary.changeSetting("synchronous_standby_names", "");
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "lost")));
+    }
+
+    private void promoteStandby(LocalPostgres stoppedStandby) throws Exception {
+        primary.kill();
+        stoppedStandby.restart();
+        stoppedStandby.promote();
+    }
+
+    private String getUrl() {
+        return primary.getUrl("postgres").replace("//", "//127.0.0.1:" + standby.getPort() + ",");
+    }
+
+    private BlockingStore connectClient(String url) throws Exception {
+        stores.add(new BlockingStore(
+                PostgresStore.connect(storeThread, DatabaseUrl.parse(url), 1, WriteTimeouts.NONE)
+                        .get(),
+                storeThread));
+        return stores.get(stores.size() - 1);
+    }
+
+    private void assertRefused(String url, String expectedReason) {
+        var failure = assertThrows(ExecutionException.class, () -> connectClient(url), "the database was accepted");
+        assertTrue(failure.getMessage().contains(expectedReason), failure.getMessage());
+    }
+
+    private static void executeSql(LocalPostgres server, String sql) throws SQLException {
+        try (Connection connection = server.openConnection("postgres");
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}

@@ -23,6 +23,7 @@ import io.fenceq.cli.store.StoreCommand;
 import io.fenceq.transport.Handshake;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -103,6 +104,7 @@ public final class FenceqCommand {
         (namedCommands.isEmpty() ? allCommands : namedCommands).forEach(root::addSubcommand);
         return root.setOut(new PrintWriter(System.out, /* autoFlush= */ true, UTF_8))
                 .setErr(new PrintWriter(System.err, /* autoFlush= */ true, UTF_8))
+                .registerConverter(Path.class, FenceqCommand::parsePath)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setParameterExceptionHandler(FenceqCommand::reportUsageError)
@@ -119,10 +121,16 @@ public final class FenceqCommand {
                 });
     }
 
+    /** No shell has expanded a path that follows "=", or that comes from a file or a variable. */
+    private static Path parsePath(String value) {
+        if (value.startsWith("~"))
+            throw new CommandLine.TypeConversionException("\"~\" is not expanded; give the full path");
+        return Path.of(value);
+    }
+
     private static int reportUsageError(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
-        command.getErr()
-                .println(Failures.ERROR_PREFIX + TerminalText.escapeText(String.valueOf(exception.getMessage())));
+        command.getErr().println(Failures.ERROR_PREFIX + TerminalText.escapeText(Failures.describeFailure(exception)));
         if (!(exception instanceof NodeSettings.InvalidSettingException)) command.usage(command.getErr());
         return CommandLine.ExitCode.USAGE;
     }

@@ -188,11 +188,12 @@ class ApiCommandTest {
         leaseTask("wires");
         assertEquals(3, runCommand("task lease debits").exitStatus());
         assertTrue(runSuccessfully("rate-limit list").matches("(?s).*bank +0.001 +2\\s*"));
-        assertEquals(4, runCommand("rate-limit delete bank").exitStatus());
+        assertEquals(4, runCommand("rate-limit delete bank --yes").exitStatus());
 
         for (String queue : List.of("wires", "debits")) runSuccessfully("queue update " + queue + " --rate-limit", "");
         leaseTask("debits");
-        runSuccessfully("rate-limit delete bank");
+        assertEquals(1, runCommand("rate-limit delete bank").exitStatus());
+        runSuccessfully("rate-limit delete bank --yes");
         assertEquals(3, runCommand("rate-limit show bank").exitStatus());
     }
 

@@ -4,9 +4,11 @@ import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.QueueView;
 import io.fenceq.protocol.v1.RateLimit;
 import io.fenceq.protocol.v1.Request;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -82,8 +84,12 @@ public final class RateLimitCommand {
 
     @Command(name = "delete", description = "Delete a rate limit that no queue uses.")
     static final class DeleteCommand extends NamedLimitCommand {
+        @Mixin
+        Confirmation confirmation = new Confirmation();
+
         @Override
-        ExitStatus runCommand() {
+        ExitStatus runCommand() throws IOException {
+            confirmAction(confirmation, "Delete rate limit " + name + "?");
             Request.Builder request = Request.newBuilder();
             request.getDeleteRateLimitBuilder().setRateLimit(name);
             return printResult(sendRequest(request).getDeleteRateLimit(), "Deleted rate limit " + name + ".");

@@ -13,6 +13,7 @@ import io.fenceq.cli.node.NodeOptions;
 import io.fenceq.cli.node.NodeSettings;
 import io.fenceq.core.membership.BrokerLocation;
 import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.raft.consensus.NodeNames;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
@@ -153,6 +154,7 @@ public final class BrokerCommand implements Callable<Integer> {
     }
 
     private BrokerLocation parseLocation() {
+        if (!Strings.isNullOrEmpty(zone)) NodeNames.checkName("zone", zone);
         ReplicaSet set = preferredReplicaSet == null ? ReplicaSet.SINGLE : ReplicaSet.parseText(preferredReplicaSet);
         return new BrokerLocation(Strings.nullToEmpty(zone), set.index(), set.count());
     }

@@ -18,6 +18,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The value of --store: either the addresses of store nodes or a database. */
@@ -26,12 +27,16 @@ public record StoreLocation(
     public static final String PARAMETER_LABEL = "NODES|URL";
     public static final String DESCRIPTION = "The store nodes, as HOST:PORT,..., or a PostgreSQL database, as"
             + " jdbc:postgresql://HOST/DATABASE?user=USER&sslmode=verify-full.";
+    private static final Pattern ADDRESS_PATTERN = Pattern.compile("([\\w.-]+|\\[[\\w.:%-]+]):\\d{1,5}");
 
     /** This is not a picocli converter, whose error would quote a URL with its password. */
     public static StoreLocation parse(String value, WriteTimeouts timeouts) {
         if (DatabaseUrl.isUrl(value)) return new StoreLocation(List.of(), DatabaseUrl.parse(value), timeouts);
         checkArgument(timeouts.rate() == 0, "give --store-timeout-rate to the store nodes, not to the broker");
         List<String> addresses = Splitter.on(',').trimResults().splitToList(value);
+        checkArgument(
+                addresses.stream().allMatch(ADDRESS_PATTERN.asMatchPredicate()),
+                "--store must have the form HOST:PORT,... or jdbc:postgresql://HOST/DATABASE");
         addresses.forEach(Addresses::parseAddress);
         return new StoreLocation(addresses, null, timeouts);
     }

@@ -54,7 +54,7 @@ public final class NodeSettings implements IParameterPreprocessor {
     public static final class InvalidSettingException extends ParameterException {
         private static final long serialVersionUID = 1;
 
-        InvalidSettingException(CommandSpec command, String message) {
+        public InvalidSettingException(CommandSpec command, String message) {
             super(command.commandLine(), message);
         }
     }

@@ -2,6 +2,7 @@ package io.fenceq.cli.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.fenceq.cli.node.NodeOptions;
 import io.fenceq.cli.node.NodeSettings;
@@ -13,12 +14,16 @@ import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Its options are checked in {@link #call}, because picocli would also require them of the subcommands. */
 @Command(
@@ -48,7 +53,22 @@ public final class StoreCommand implements Callable<Integer> {
             paramLabel = "NAME=HOST:PORT",
             description =
                     "Required. This node and all others of a new replica set, or at least one of an existing set.")
+    void setNodes(List<String> entries) {
+        addressByNodeName = new LinkedHashMap<>();
+        for (String entry : entries) {
+            List<String> pair = Splitter.on('=').limit(2).splitToList(entry);
+            if (pair.size() != 2 || addressByNodeName.put(pair.get(0), pair.get(1)) != null) {
+                throw new NodeSettings.InvalidSettingException(
+                        command, "--nodes must have one entry NAME=HOST:PORT for each name");
+            }
+        }
+    }
+
     public @Nullable Map<String, String> addressByNodeName;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init") // Picocli sets it.
+    CommandSpec command;
 
     @Option(
             names = "--zone",
@@ -108,6 +128,7 @@ public final class StoreCommand implements Callable<Integer> {
         StoreNodeOptions options = createNodeOptions();
         node.logging.configureLogging(options.nodeName());
         TransportSecurity security = node.loadSecurity(options.listenAddress());
+        NativeHeapTrimmer.startThread();
         return node.runner.runNode(onFatalError -> StoreNode.start(options, security, onFatalError, logDisk));
     }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -106,6 +107,41 @@ class NodeSettingsTest {
             """.replace("DIR", directory.toString()));
         String error = runFailingCommand("broker", "--config", config);
         assertTrue(error.contains("0.0.0.0:0 is not a loopback address, so it requires --tokens"), error);
+    }
+
+    /** Without the check, each command would fail later, for its --listen. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        store --name=a --data-dir=~/fenceq --nodes=a=127.0.0.1:1                | "~" is not expanded
+        store --name=a --data-dir=unused --nodes=a=127.0.0.1:1,a=127.0.0.1:2    | --nodes must have one entry
+        store --name=a --data-dir=unused --nodes=a=[::1]:1 --nodes=a=[::1]:2    | --nodes must have one entry
+        broker --name=a --store=127.0.0.1:1 --advertise-host=a --zone=eu/west   | zone must match
+        """)
+    void refusesSettingThatWouldBeMisread(String command, String expected) {
+        StringWriter error = new StringWriter();
+        assertEquals(
+                2,
+                commandLine.setErr(new PrintWriter(error, true)).execute((command + " --listen=0.0.0.0:0").split(" ")));
+        assertTrue(error.toString().contains(expected), error.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "broker|--name=a|--store=host=localhost user=u password=hunter2",
+                "broker|--name=a|--store=localhost:1/d?user=u&password=hunter2",
+                "broker|--name=a|--store=u:hunter2,b@localhost/d",
+                "broker|--name=a|--store|host=localhost|password=hunter2",
+                "cluster|up|--stores|jdbc:postgresql://localhost/d?password=a' hunter2",
+                "backup|verify|file|--store=postgres://u:hunter2@localhost/d",
+                "backup|verify|jdbc:postgresql://localhost/d?password=hunter2",
+                "store|verify|--address=jdbc:postgresql://localhost/d?password=hunter2",
+                "queue|list|--address=jdbc:postgresql://localhost/d?password=hunter2"
+            })
+    void omitsDatabasePasswordFromError(String command) {
+        StringWriter error = new StringWriter();
+        commandLine.setErr(new PrintWriter(error, true)).execute(command.split("\\|"));
+        assertTrue(error.toString().startsWith("fenceq: ") && !error.toString().contains("hunter2"), error.toString());
     }
 
     private String runFailingCommand(String... arguments) {

@@ -161,6 +161,17 @@ class LateCopyTest {
         assertFalse(broker.call(ENQUEUE).getEnqueueTask().getDuplicate());
     }
 
+    @Test
+    void receiptOfALostTaskIsStale() {
+        broker.drainTasks();
+        var backup = broker.takeSnapshot();
+        broker.enqueueTasks("payouts", "b", "lost");
+        LeasedTask task = broker.leaseTask("lost");
+        broker.restoreShards(backup, shard -> true);
+
+        broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + task.getReceipt() + "'}");
+    }
+
     private LeasedTask failAndRedriveTask() {
         LeasedTask task = broker.leaseTask("payout");
         broker.failTask(task, "permanent: true");

@@ -15,6 +15,7 @@ managed:
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.LeasedTask.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.EnqueueTaskResponse.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.TaskStatus.task_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.TaskPayload.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.KeyHistoryEntry.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.RepairTaskRequest.expected_task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Partition.read_watermark }

@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http2";
 import { test } from "node:test";
 import { MessageReader } from "../dist/grpc-framing.js";
 import { createLinkOpener } from "../dist/grpc-link.js";
-import { ServerFrame } from "../dist/protocol.js";
+import * as protocol from "../dist/protocol.js";
+
+const { ServerFrame } = protocol;
 
 function encodeMessage(frame) {
   const bytes = ServerFrame.encode(ServerFrame.create(frame)).finish();
@@ -23,6 +26,25 @@ test("messages are reassembled from chunks of any size", () => {
       [300, 0, 7],
     );
   }
+});
+
+test("every ID of the protocol keeps its value above 2^53", () => {
+  // These count up from 1, also across a restore.
+  const counterFields = ["id", "queueId"];
+  const schema = readFileSync("../protocol/src/main/proto/fenceq/v1/fenceq.proto", "utf8");
+  const checkedFields = [];
+  for (const definition of schema.split(/^message /m).slice(1)) {
+    const [type] = definition.split(" ");
+    for (const [, label, name] of definition.matchAll(/^ +(\w+ )?(?:uint64|fixed64) (\w+) =/gm)) {
+      const field = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+      if (counterFields.includes(field)) continue;
+      const expected = label === "repeated " ? ["232399926671179777"] : "232399926671179777";
+      const bytes = protocol[type].encode(protocol[type].create({ [field]: expected })).finish();
+      assert.doesNotThrow(() => assert.deepEqual(protocol[type].decode(bytes)[field], expected), `${type}.${field}`);
+      checkedFields.push(`${type}.${field}`);
+    }
+  }
+  assert.ok(checkedFields.includes("TaskPayload.taskId"));
 });
 
 const INVALID_RESPONSES = [

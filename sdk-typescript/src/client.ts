@@ -7,7 +7,7 @@ import { Producer } from "./producer.js";
 import type { DeepPartial, EnqueueTaskResponse, Operation, Queue, QueueSettings } from "./protocol.js";
 import type { Request, Response, TaskStatus } from "./protocol.js";
 import type { TaskHandler } from "./task.js";
-import type { TaskRequest } from "./task-request.js";
+import { measureText, toKeyText, toQueueName, type TaskRequest } from "./task-request.js";
 import { Worker } from "./worker.js";
 import { WorkerSession } from "./worker-session.js";
 
@@ -41,8 +41,8 @@ export class FenceqClient {
 
   /**
    * Resolves after the commit. Tasks with one ordering key and ordering group are committed in call order. If one
-   * fails, the later ones reject with OrderingKeySuspendedError until it is enqueued successfully or
-   * `resumeOrderingKey` is called.
+   * fails, the later ones reject with OrderingKeySuspendedError until all earlier tasks, the rejected ones included,
+   * are committed or `resumeOrderingKey` is called.
    */
   enqueueTask(queue: string, task: TaskRequest): Promise<EnqueueTaskResponse> {
     return this.#producer.enqueueTask(queue, task);
@@ -63,7 +63,8 @@ export class FenceqClient {
    * task can still be committed, after later ones.
    */
   resumeOrderingKey(queue: string, orderingKey: string): void {
-    this.#producer.sequencer.resumeKey(queue, orderingKey);
+    const key = toKeyText(orderingKey);
+    if (key !== undefined) this.#producer.sequencer.resumeKey(toQueueName(queue), key);
   }
 
   resumeAllOrderingKeys(): void {
@@ -99,6 +100,8 @@ export class FenceqClient {
     const queueList = [queues].flat();
     if (queueList.length === 0) throw new RangeError("queues must not be empty");
     const settings = resolveWorkerOptions(options);
+    for (const queue of queueList) measureText("a queue", queue);
+    measureText("workerId", settings.workerId);
     let stopWatchingLeases: () => void;
     const worker = new Worker((listener) => {
       const session = new WorkerSession(this.#settings, this.#openLink, queueList, settings, handler, listener);

@@ -24,7 +24,23 @@ export function createCallError(problem: Problem, mayBeApplied: boolean): Fenceq
   return new FenceqError(createProblem("OUTCOME_UNKNOWN", detail));
 }
 
-/** An earlier enqueue with this ordering key failed. Enqueue the failed task again, or call `resumeOrderingKey`. */
+export function createArgumentProblem(error: unknown): Problem {
+  return createProblem("INVALID_ARGUMENT", describeError(error).message);
+}
+
+/** Returns the result of `convert`, which reads a call's arguments. Whatever it throws becomes INVALID_ARGUMENT. */
+export function convertArguments<Result>(convert: () => Result): Result {
+  try {
+    return convert();
+  } catch (error) {
+    throw new FenceqError(createArgumentProblem(error));
+  }
+}
+
+/**
+ * An earlier enqueue with this ordering key failed. Repeat the failed and the rejected calls in their order, or call
+ * `resumeOrderingKey`.
+ */
 export class OrderingKeySuspendedError extends FenceqError {
   override readonly name = "OrderingKeySuspendedError";
 

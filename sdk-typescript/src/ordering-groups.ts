@@ -1,5 +1,6 @@
 import type { Queue, Response } from "./protocol.js";
 import type { RetryingCaller } from "./retrying-caller.js";
+import { INVALID_QUEUE } from "./task-request.js";
 import { getTimeMillis, schedule } from "./time.js";
 
 const MAX_CACHED_QUEUES = 200_000;
@@ -24,7 +25,7 @@ export class OrderingGroups {
 
   /** A queue whose lookup was refused is assumed to share the group of every other. */
   compareQueues(queue: string, otherQueue: string): "SAME_GROUP" | "OTHER_GROUP" | "UNKNOWN" {
-    if (queue === otherQueue) return "SAME_GROUP";
+    if (queue === otherQueue || otherQueue === INVALID_QUEUE) return "SAME_GROUP";
     const group = this.findGroup(queue);
     const otherGroup = this.findGroup(otherQueue);
     if (group !== undefined && otherGroup !== undefined) return group === otherGroup ? "SAME_GROUP" : "OTHER_GROUP";

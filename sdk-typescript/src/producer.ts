@@ -1,13 +1,14 @@
 import { randomUUID } from "node:crypto";
 import { RequestRouter } from "./request-router.js";
-import { createCallError } from "./errors.js";
+import { convertArguments, createCallError, FenceqError } from "./errors.js";
 import type { LinkOpener } from "./grpc-link.js";
-import { KeySequencer, PendingEnqueue } from "./key-sequencer.js";
+import { KeySequencer } from "./key-sequencer.js";
 import type { ClientSettings } from "./options.js";
 import { createProblem, Request } from "./protocol.js";
 import type { EnqueueTaskRequest, EnqueueTaskResponse, Operation, Problem, Response } from "./protocol.js";
 import { RetryingCaller, type CallCallback } from "./retrying-caller.js";
-import { prepareTask, type TaskRequest } from "./task-request.js";
+import { PendingEnqueue } from "./task-position.js";
+import { isIterable, prepareTask, type TaskRequest } from "./task-request.js";
 import { getTimeMillis } from "./time.js";
 
 /** The calls of a client: their buffer, and their connections. */
@@ -38,25 +39,32 @@ export class Producer {
   }
 
   enqueueTasks(queue: string, requests: readonly TaskRequest[]): Promise<EnqueueTaskResponse>[] {
+    const listRefusal = Array.isArray(requests)
+      ? undefined
+      : createProblem("INVALID_ARGUMENT", "tasks must be an array");
     const deadlineMillis = this.computeDeadlineMillis();
     const batchesByKey = new Map<string, { enqueues: PendingEnqueue[]; refusal?: Problem }>();
     const addTask = (request: TaskRequest) =>
       new Promise<EnqueueTaskResponse>((resolve, reject) => {
-        const key = request.orderingKey;
+        const { task, byteCount, refusal: taskRefusal } = prepareTask(queue, request);
+        const refusal = listRefusal ?? taskRefusal;
+        const overload = this.reserveBuffer(byteCount);
+        const enqueue = this.createEnqueue(task, byteCount, deadlineMillis, resolve, reject);
+        const key = task.orderingKey;
         if (key === undefined) {
-          resolve(this.enqueueTask(queue, request));
+          this.sequencer.add(enqueue, refusal ?? overload);
           return;
         }
-        const { task, byteCount, refusal } = prepareTask(queue, request);
-        const overload = this.reserveBuffer(byteCount);
         const batch = batchesByKey.get(key) ?? { enqueues: [] };
         batchesByKey.set(key, batch);
-        const enqueue = this.createEnqueue(task, byteCount, deadlineMillis, resolve, reject);
         enqueue.atomicBatch = batch.enqueues;
         batch.enqueues.push(enqueue);
         batch.refusal ??= refusal ?? overload;
       });
-    const results = requests.map(addTask);
+    // A single task, or another collection than an array, is refused but still suspends its keys.
+    const list = convertArguments((): unknown[] => (isIterable(requests) ? [...requests] : [requests]));
+    if (listRefusal && list.length === 0) throw new FenceqError(listRefusal);
+    const results = (list as TaskRequest[]).map(addTask);
     for (const { enqueues, refusal } of batchesByKey.values()) {
       for (const enqueue of [...enqueues]) this.sequencer.add(enqueue, refusal);
     }
@@ -66,9 +74,12 @@ export class Producer {
   call(operation: Operation, fields: object): Promise<Response> {
     return new Promise((resolve, reject) => {
       // The round trip copies the request, and throws for a value that would otherwise fail its whole frame.
-      const bytes = Request.encode(Request.create({ [operation]: fields })).finish();
-      const request = Request.decode(bytes);
-      if (request[operation] === undefined) throw new RangeError(`unknown operation: ${operation}`);
+      const bytes = convertArguments(() => Request.encode(Request.create({ [operation]: fields })).finish());
+      const request = convertArguments(() => {
+        const copy = Request.decode(bytes);
+        if (copy[operation] === undefined) throw new RangeError(`unknown operation, or no request: ${operation}`);
+        return copy;
+      });
       const queueChange = request.createQueue ?? request.updateQueue ?? request.deleteQueue;
       const change = queueChange ?? request.updateOrderingKey ?? request.setRateLimit ?? request.deleteRateLimit;
       if (change) change.requestId ||= randomUUID();
@@ -123,7 +134,8 @@ export class Producer {
 
   /** Counts a call until `releaseBuffer`, and returns a problem if it exceeds a limit. */
   private reserveBuffer(byteCount: number): Problem | undefined {
-    if (this.onTerminated) throw new Error("the client is closed");
+    if (this.onTerminated)
+      throw new FenceqError({ code: "UNAVAILABLE", retryable: false, detail: "the client is closed" });
     this.pendingCallCount++;
     this.pendingBytes += byteCount;
     const { maxPendingCalls, maxPendingBytes } = this.settings;

@@ -1,6 +1,7 @@
 import { createHash } from "node:crypto";
-import { describeError } from "./errors.js";
-import { createProblem, type EnqueueTaskRequest, type NextStep, type Problem } from "./protocol.js";
+import { types } from "node:util";
+import { createArgumentProblem } from "./errors.js";
+import type { EnqueueTaskRequest, NextStep, Problem } from "./protocol.js";
 import { filterTraceContext, type TraceContext } from "./trace-context.js";
 
 export interface TaskRequest {
@@ -10,7 +11,7 @@ export interface TaskRequest {
   payload: Uint8Array | string;
   /** Tasks with one ordering key, in all queues of an ordering group, are handled one at a time and in order. */
   orderingKey?: string;
-  headers?: Readonly<Record<string, string>>;
+  headers?: Readonly<Record<string, string>> | ReadonlyMap<string, string>;
   /** The task is not handed out before this delay has passed, and holds its ordering key meanwhile. */
   delayMillis?: number;
   /** Instead of `delayMillis`: the earliest hand-out, on the clock of the broker. */
@@ -33,13 +34,32 @@ export interface PreparedTask {
   refusal?: Problem;
 }
 
-/** Copies `request`. An invalid one gets a refusal instead of an exception, so that it suspends its ordering key. */
+/** Stands for a queue argument that is not a string. Its task may belong to any ordering group. */
+export const INVALID_QUEUE = "";
+
+export function toQueueName(queue: unknown): string {
+  return typeof queue === "string" ? queue : INVALID_QUEUE;
+}
+
+/** Returns the text that a corrected call would pass for `key`, such as "7" for 7; or undefined if there is none. */
+export function toKeyText(key: unknown): string | undefined {
+  try {
+    // eslint-disable-next-line @typescript-eslint/no-base-to-string -- The ID types of libraries define toString.
+    return key === undefined || key === null ? undefined : String(key);
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * Copies `request`. An invalid one gets a refusal instead of an exception, so that it suspends its ordering key. The
+ * queue and keys of the result are strings in any case.
+ */
 export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
-  const { taskKey, orderingKey } = request;
   const task: EnqueueTaskRequest = {
-    queue,
-    taskKey,
-    orderingKey,
+    queue: toQueueName(queue),
+    taskKey: "",
+    orderingKey: undefined,
     payload: undefined,
     headers: new Map(),
     delayMillis: 0,
@@ -48,14 +68,19 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
     useSharedDelay: false,
   };
   try {
+    const { orderingKey } = request;
+    task.orderingKey = toKeyText(orderingKey);
+    const { taskKey } = request;
+    task.taskKey = toKeyText(taskKey) ?? "";
     if (request.runAt !== undefined) task.runAt = toEpochMillis("runAt", request.runAt);
     if (request.scheduleAt !== undefined) task.scheduleAt = toEpochMillis("scheduleAt", request.scheduleAt);
+    measureText("queue", queue);
     let byteCount = copyContent(request, task) + measureText("taskKey", taskKey);
     if (orderingKey !== undefined) byteCount += measureText("orderingKey", orderingKey);
     return { task, byteCount };
   } catch (error) {
     task.payload = undefined;
-    return { task, byteCount: 0, refusal: createProblem("INVALID_ARGUMENT", describeError(error).message) };
+    return { task, byteCount: 0, refusal: createArgumentProblem(error) };
   }
 }
 
@@ -74,12 +99,25 @@ export function copyContent(request: StepRequest, target: NextStep): number {
   target.delayMillis = delayMillis;
   target.payload = copyPayload(request.payload);
   let byteCount = FIELD_OVERHEAD_BYTES + target.payload.length + measureText("queue", target.queue);
-  const traceHeaders = request.traceContext && filterTraceContext(request.traceContext);
-  for (const [name, value] of Object.entries({ ...request.headers, ...traceHeaders })) {
+  const traceHeaders = request.traceContext ? filterTraceContext(request.traceContext) : undefined;
+  for (const [name, value] of [...listHeaders(request.headers), ...listHeaders(traceHeaders)]) {
     byteCount += FIELD_OVERHEAD_BYTES + measureText("a header name", name) + measureText("a header value", value);
-    target.headers.set(name, value);
+    target.headers.set(name as string, value as string);
   }
   return byteCount;
+}
+
+/** Refuses other collections, such as arrays and the Headers of fetch, because their entries are not properties. */
+function listHeaders(headers: unknown): Iterable<[unknown, unknown]> {
+  if (headers === undefined || headers === null) return [];
+  if (types.isMap(headers)) return headers;
+  const type = Object.prototype.toString.call(headers);
+  if (type === "[object Object]" && !isIterable(headers)) return Object.entries(headers);
+  throw new TypeError(`headers must be a Map or an object that is not iterable, but is ${type}`);
+}
+
+export function isIterable(value: unknown): boolean {
+  return typeof value === "object" && value !== null && Symbol.iterator in value;
 }
 
 export function toEpochMillis(name: string, time: unknown): number {
@@ -94,7 +132,7 @@ function copyPayload(payload: unknown): Buffer {
   throw new TypeError(`payload must be a string or a Uint8Array, but has the type ${typeof payload}`);
 }
 
-function measureText(name: string, text: unknown): number {
+export function measureText(name: string, text: unknown): number {
   if (typeof text !== "string") throw new TypeError(`${name} must be a string, but has the type ${typeof text}`);
   // UTF-8 replaces an unpaired surrogate, which would make distinct keys equal.
   if (!text.isWellFormed()) throw new TypeError(`${name} has an unpaired surrogate`);

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as waitForIteration } from "node:timers/promises";
+import { inspect } from "node:util";
 import { FenceqClient, OrderingKeySuspendedError } from "fenceq";
 import { resolveClientOptions } from "../dist/options.js";
 import { Producer } from "../dist/producer.js";
@@ -29,7 +30,7 @@ function createScriptedProducer(context, options = {}) {
 }
 
 function createTask(taskKey, fields) {
-  return { taskKey, orderingKey: "account-7", payload: "", ...fields };
+  return { taskKey, orderingKey: "7", payload: "", ...fields };
 }
 
 const INVALID_FIELDS = [
@@ -41,16 +42,45 @@ const INVALID_FIELDS = [
   { runAt: "tomorrow" },
   { scheduleAt: 1 },
   { headers: { retries: 3 } },
+  { headers: new Map([[1, "EUR"]]) },
+  { headers: new Headers({ currency: "EUR" }) },
+  { headers: "EUR" },
+  { taskKey: 81n },
+  { taskKey: Symbol("charge") },
+  { taskKey: Object.create(null) },
+  { orderingKey: 7 },
+  { orderingKey: 7n },
+  { orderingKey: { toString: () => "7" } },
 ];
-for (const fields of INVALID_FIELDS) {
-  test(`an enqueue with ${JSON.stringify(fields)} is refused and suspends its key`, async (context) => {
-    const { producer } = createScriptedProducer(context);
-    await Promise.all([
-      assert.rejects(producer.enqueueTask("payments", createTask("charge", fields)), { code: "INVALID_ARGUMENT" }),
-      assert.rejects(producer.enqueueTask("payments", createTask("refund")), OrderingKeySuspendedError),
-    ]);
+const INVALID_CALLS = [
+  ...INVALID_FIELDS.flatMap((fields) => [
+    ["enqueueTask", "payments", createTask("charge", fields)],
+    ["enqueueTasks", "payments", [createTask("fee"), createTask("charge", fields)]],
+  ]),
+  ...[undefined, 7n, {}].map((queue) => ["enqueueTask", queue, createTask("charge")]),
+  ["enqueueTasks", "payments", createTask("charge")],
+  ["enqueueTasks", "payments", new Set([createTask("charge")])],
+];
+for (const [method, ...parameters] of INVALID_CALLS) {
+  const description = inspect(parameters, { breakLength: Infinity, compact: true, depth: 4 });
+  test(`${method} with ${description} is refused and suspends its key`, async (context) => {
+    const { producer } = createScriptedProducer(context, { callTimeoutMillis: 100 });
+    for (let round = 0; round < 2; round++) {
+      await assert.rejects(Promise.all([producer[method](...parameters)].flat()), { code: "INVALID_ARGUMENT" });
+      await assert.rejects(producer.enqueueTask("payments", createTask("refund")), OrderingKeySuspendedError);
+    }
   });
 }
+
+test("headers can be a Map, as in a received task", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const headers = new Map([["currency", "EUR"]]);
+  const result = producer.enqueueTask("payments", createTask("charge", { headers }));
+  const request = await takeRequest();
+  respond(request, { enqueueTask: {} });
+  await result;
+  assert.deepEqual(request.enqueueTask.headers, headers);
+});
 
 test("a retry sends the payload as it was at the call", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context);

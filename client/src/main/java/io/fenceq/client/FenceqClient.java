@@ -61,8 +61,9 @@ public final class FenceqClient implements AutoCloseable {
 
     /**
      * Enqueues {@code task}; the future completes after the commit. Tasks with one ordering key and ordering group are
-     * committed in call order. If one fails, the later ones fail with {@link OrderingKeySuspendedException} until it is
-     * enqueued successfully or {@link #resumeOrderingKey} is called. Cancelling the future does not stop the call.
+     * committed in call order. If one fails, the later ones fail with {@link OrderingKeySuspendedException} until all
+     * earlier tasks, the rejected ones included, are committed or {@link #resumeOrderingKey} is called.
+     * Cancelling the future does not stop the call.
      */
     public CompletableFuture<EnqueueTaskResponse> enqueueTaskAsync(String queue, TaskRequest task) {
         EnqueueTaskRequest request = task.toProto(queue);

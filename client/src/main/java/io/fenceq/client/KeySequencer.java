@@ -15,28 +15,27 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskStatus;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps call order per ordering group and ordering key. Each key has a list of its unresolved enqueues in call order.
- * An enqueue is sent when no earlier entry can be of its group, together with the following entries of that group.
+ * Keeps call order per ordering group and ordering key, by one rule: a task's first call fixes its {@link TaskPosition}
+ * in its key, and the position stays until the task is committed or the key is resumed. Repeats, duplicates and
+ * refusals neither move nor remove it. A task is sent only after, or together with, all earlier ones of its group.
  *
  * <p>Queues of unknown group are assumed to share one, which is always safe. Groups are looked up only when two queues
- * meet in one list, and only to let independent groups proceed.
+ * meet in one key, and only to let independent groups proceed.
  *
- * <p>While a key is suspended, every failed enqueue stays in its list as a marker, and a retry takes its marker's index.
- * So repeating the failed calls keeps their order, whatever is known about the groups at the time.
- *
- * <p>A call behind a marker first looks the marker's task up, because another client may have enqueued it. The call
- * proceeds only if the tasks of all earlier markers are committed with the same content.
+ * <p>A position whose calls have all failed is a marker. A call behind a marker first looks the marker's task up,
+ * because a late try or another client may have committed it with the same content, and is rejected otherwise.
  */
 final class KeySequencer {
     /** Reports results to the callers. */
@@ -46,30 +45,36 @@ final class KeySequencer {
         void fail(PendingEnqueue enqueue, FenceqException exception);
     }
 
+    private record CommittedTask(long contentDigest, TaskStatus status) {}
+
     /** Beyond this many markers, all keys are suspended, because dropping a marker could reorder its key. */
     static final int MAX_MARKERS = 500_000;
 
-    /** Beyond this many rejected calls of one key, their order is not kept, so only a resume ends the suspension. */
+    /** Beyond this many rejected tasks of one key, their order is not kept, so only a resume ends the suspension. */
     static final int MAX_REJECTED_PER_KEY = 10_000;
 
     private static final int MAX_COMMITTED_MARKERS = 100_000;
     private static final long LOOKUP_TIMEOUT_MILLIS = 1_000;
-    private static final int MAX_BATCH_TASKS = 1_000;
-    private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final Problem UNRESOLVED_PREDECESSOR =
+            Problems.create(ErrorCode.UNAVAILABLE, "an earlier task of its ordering key is unresolved");
 
     private final ClientEnvironment environment;
     private final RetryingCaller caller;
     private final Results results;
     private final OrderingGroups groups;
     private final ContentDigest contentDigest = new ContentDigest();
-    private final Map<String, List<PendingEnqueue>> entriesByKey = new HashMap<>();
-    private final Map<PendingEnqueue.TaskId, PendingEnqueue> markersByTask = new HashMap<>();
 
-    /** Markers whose tasks a lookup has found. They outlast the suspension, until the failed call is repeated. */
-    private final Map<PendingEnqueue.TaskId, PendingEnqueue> committedMarkersByTask = new LinkedHashMap<>();
+    /** A removed position stays in its list until the next scan. */
+    private final Map<String, List<TaskPosition>> positionsByKey = new HashMap<>();
+
+    private final Map<PendingEnqueue.TaskId, TaskPosition> positionsByTask = new HashMap<>();
+
+    /** The tasks that a lookup has found. They outlast the suspension, until the failed call is repeated. */
+    private final Map<PendingEnqueue.TaskId, CommittedTask> committedMarkersByTask = new LinkedHashMap<>();
 
     private Set<String> changedKeys = new LinkedHashSet<>();
     private boolean areAllKeysSuspended;
+    private int markerCount;
     private long lastCallIndex;
 
     KeySequencer(ClientEnvironment environment, RetryingCaller caller, Results results) {
@@ -83,77 +88,88 @@ final class KeySequencer {
         return groups;
     }
 
-    /** Appends {@code enqueue} to its key's order; with a {@code refusal}, as one that has failed. */
+    /** Adds {@code enqueue} to its task's position, or to a new last one; with a {@code refusal}, it fails there. */
     void add(PendingEnqueue enqueue, @Nullable Problem refusal) {
         String key = enqueue.task.getOrderingKey();
         enqueue.callIndex = ++lastCallIndex;
-        PendingEnqueue marker = markersByTask.isEmpty() ? null : markersByTask.get(enqueue.getTaskId());
         if (!committedMarkersByTask.isEmpty() && answerFromLookup(enqueue)) return;
-        List<PendingEnqueue> entries = entriesByKey.computeIfAbsent(key, unused -> new ArrayList<>(2));
-        if (marker == null || marker.requiresResume) {
-            PendingEnqueue previous = Iterables.getLast(entries, null);
-            entries.add(enqueue);
-            // The event that resolves the previous entry scans the key. A scan per call would take quadratic time.
-            if (refusal == null
-                    && previous != null
-                    && previous.isUnresolved()
-                    && previous.getQueue().equals(enqueue.getQueue())) return;
-        } else {
-            enqueue.mayBeApplied = marker.mayBeApplied;
-            marker.committedTask = null;
-            entries.set(entries.indexOf(marker), enqueue);
-            removeMarker(marker);
+        List<TaskPosition> positions = positionsByKey.computeIfAbsent(key, unused -> new ArrayList<>(2));
+        TaskPosition position = positionsByTask.get(enqueue.getTaskId());
+        boolean needsScan = true;
+        if (position == null) {
+            TaskPosition previous = Iterables.getLast(positions, null);
+            // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
+            needsScan = previous == null
+                    || previous.calls.isEmpty()
+                    || !previous.getQueue().equals(enqueue.getQueue());
+            position = new TaskPosition(enqueue.getTaskId(), enqueue.callIndex);
+            positions.add(position);
+            positionsByTask.put(position.taskId, position);
+        } else if (position.isMarker()) {
+            markerCount--;
+        } else if (!enqueue.hasSamePayload(position.calls.element())) {
+            position.mustBeSentAlone = true;
         }
+        position.calls.add(enqueue);
         if (refusal != null) {
             fail(enqueue, refusal);
-        } else if (entries.size() == 1 && !areAllKeysSuspended && enqueue.atomicBatch == null) {
+            scheduleScan(key);
+        } else if (positions.size() == 1
+                && position.firstCallIndex == enqueue.callIndex
+                && !areAllKeysSuspended
+                && enqueue.atomicBatch == null) {
             send(key, List.of(enqueue));
-            return;
+        } else if (needsScan) {
+            scheduleScan(key);
         }
-        scheduleScan(key);
     }
 
     /** A repeat of a committed task must not queue behind later calls, one of which may have failed. */
     private boolean answerFromLookup(PendingEnqueue enqueue) {
-        PendingEnqueue marker = committedMarkersByTask.remove(enqueue.getTaskId());
-        if (marker == null || !digestContent(enqueue).equals(marker.contentDigest)) return false;
-        if (enqueue.atomicBatch != null) enqueue.atomicBatch.remove(enqueue);
-        TaskStatus task = requireNonNull(marker.committedTask);
-        results.succeed(
+        CommittedTask task = committedMarkersByTask.remove(enqueue.getTaskId());
+        if (task == null || digestContent(enqueue) != task.contentDigest()) return false;
+        confirmDuplicate(
                 enqueue,
                 EnqueueTaskResponse.newBuilder()
-                        .setTaskId(task.getTaskId())
-                        .setPartition(task.getPartition())
-                        .setState(task.getState())
-                        .setDuplicate(true)
-                        .build());
+                        .setTaskId(task.status().getTaskId())
+                        .setPartition(task.status().getPartition())
+                        .setState(task.status().getState()));
         return true;
     }
 
-    private Long digestContent(PendingEnqueue entry) {
+    private void confirmDuplicate(PendingEnqueue call, EnqueueTaskResponse.Builder response) {
+        if (call.atomicBatch != null) call.atomicBatch.remove(call);
+        call.state = PendingEnqueue.State.FINISHED;
+        results.succeed(call, response.setDuplicate(true).build());
+    }
+
+    private long digestContent(PendingEnqueue entry) {
         return contentDigest.digestContent(entry.task.getOrderingKey(), entry.task.getPayload());
     }
 
-    /** Removes the markers of the group of {@code queue}, and rejects the enqueues that were made behind them. */
+    /** Rejects the enqueues behind the markers of the group of {@code queue}, and removes all those positions. */
     void resumeKey(String queue, String key) {
         removeMarkers(
-                key, marker -> groups.compareQueues(queue, marker.getQueue()) == OrderingGroups.Relation.SAME_GROUP);
+                key,
+                marker -> queue.equals(marker.causeQueue)
+                        || groups.compareQueues(queue, marker.getQueue()) == OrderingGroups.Relation.SAME_GROUP);
     }
 
     void resumeAllKeys() {
-        for (String key : List.copyOf(entriesByKey.keySet())) removeMarkers(key, marker -> true);
+        for (String key : List.copyOf(positionsByKey.keySet())) removeMarkers(key, marker -> true);
         areAllKeysSuspended = false;
     }
 
-    private void removeMarkers(String key, Predicate<PendingEnqueue> isResumed) {
-        sendUnblockedEntries(key, false);
-        for (PendingEnqueue entry : entriesByKey.getOrDefault(key, List.of())) {
-            if (entry.isMarker() && isResumed.test(entry)) removeMarker(entry);
+    private void removeMarkers(String key, Predicate<TaskPosition> isResumed) {
+        List<TaskPosition> positions = positionsByKey.getOrDefault(key, List.of());
+        failStoppedCalls(positions, false);
+        for (TaskPosition position : positions) {
+            if (position.isMarker() && isResumed.test(position)) removeMarker(position);
         }
         scheduleScan(key);
     }
 
-    /** Scans once per event-loop iteration, however many entries of the key change. */
+    /** Scans once per event-loop iteration, however many positions of the key change. */
     private void scheduleScan(String key) {
         if (changedKeys.isEmpty()) environment.execute(this::scanChangedKeys);
         changedKeys.add(key);
@@ -162,93 +178,55 @@ final class KeySequencer {
     private void scanChangedKeys() {
         Set<String> keys = changedKeys;
         changedKeys = new LinkedHashSet<>();
-        for (String key : keys) sendUnblockedEntries(key, true);
+        keys.forEach(this::scanKey);
     }
 
-    /** The entries of one ordering group that a scan has passed. */
-    private static final class GroupBatch {
-        final List<PendingEnqueue> batch = new ArrayList<>();
-        int batchBytes;
-        boolean isBlocked;
-
-        void addToBatch(PendingEnqueue entry) {
-            if (entry.atomicBatch != null || (!batch.isEmpty() && batch.get(0).atomicBatch != null)) {
-                isBlocked = !batch.isEmpty() && !Objects.equals(batch.get(0).atomicBatch, entry.atomicBatch);
-                if (!isBlocked) batch.add(entry);
-                return;
+    /** Rejects the calls behind a marker, and sends those that nothing earlier blocks. */
+    private void scanKey(String key) {
+        List<TaskPosition> positions = positionsByKey.get(key);
+        if (positions == null) return;
+        failStoppedCalls(positions, true);
+        positions.removeIf(position -> position.isRemoved);
+        if (positions.isEmpty()) positionsByKey.remove(key);
+        startLookups(key, positions);
+        for (List<TaskPosition> unblocked : EnqueueBatches.findUnblockedPositions(positions, groups)) {
+            List<PendingEnqueue> batch = EnqueueBatches.selectCalls(unblocked);
+            if (EnqueueBatches.isSendable(batch, unblocked)) {
+                send(key, batch);
+                continue;
             }
-            batchBytes += entry.task.getSerializedSize();
-            if (!batch.isEmpty()
-                    && (entry.mustBeSentAlone || batch.size() == MAX_BATCH_TASKS || batchBytes > MAX_BATCH_BYTES)) {
-                isBlocked = true;
-                return;
+            for (PendingEnqueue call : batch) {
+                if (call.state == PendingEnqueue.State.WAITING) fail(call, UNRESOLVED_PREDECESSOR);
             }
-            batch.add(entry);
-            isBlocked = entry.mustBeSentAlone;
+            scheduleScan(key);
         }
+        scheduleDeadlineScan(key, positions);
     }
 
-    /**
-     * Sends every entry that nothing earlier blocks, and rejects those behind a marker. An entry behind a marker whose
-     * group is not yet known waits if {@code mayAwaitLookup}, and fails otherwise.
-     */
-    private void sendUnblockedEntries(String key, boolean mayAwaitLookup) {
-        List<PendingEnqueue> entries = entriesByKey.get(key);
-        if (entries == null) return;
-        entries.removeIf(entry -> entry.state == PendingEnqueue.State.FINISHED);
-        startLookups(key, entries);
-        Map<String, GroupBatch> batchesByGroup = new LinkedHashMap<>();
-        Map<String, PendingEnqueue> markersByQueue = new LinkedHashMap<>();
-        boolean hasUnknownGroup = false;
-        boolean hasCommittedMarker = false;
+    /** A call behind a marker that needs a lookup waits if {@code mayAwaitLookup}, and fails otherwise. */
+    private void failStoppedCalls(List<TaskPosition> positions, boolean mayAwaitLookup) {
+        Map<String, TaskPosition> markersByQueue = new LinkedHashMap<>();
         int rejectedCount = 0;
-        for (PendingEnqueue entry : entries) {
-            if (entry.state == PendingEnqueue.State.WAITING)
-                failIfStopped(entry, markersByQueue.values(), mayAwaitLookup);
-            hasCommittedMarker |= entry.committedTask != null;
-            if (entry.committedTask != null) continue;
-            if (entry.state == PendingEnqueue.State.REJECTED && ++rejectedCount > MAX_REJECTED_PER_KEY) {
-                removeMarker(entry);
-                markersByQueue.values().forEach(marker -> marker.requiresResume = true);
+        for (TaskPosition position : positions) {
+            if (position.isRemoved) continue;
+            if (position.requiresResume) markersByQueue.putIfAbsent(position.getQueue(), position);
+            for (PendingEnqueue call : List.copyOf(position.calls)) {
+                if (call.state == PendingEnqueue.State.WAITING)
+                    failIfStopped(call, markersByQueue.values(), mayAwaitLookup);
             }
-            // The application does not know that a lookup has resolved a marker, so it may not be repeating the calls
-            // that were rejected behind that marker. They suspend the key in its place.
-            if (entry.state == PendingEnqueue.State.FINISHED
-                    || (entry.state == PendingEnqueue.State.REJECTED && !hasCommittedMarker)) continue;
-            if (entry.isMarker()) markersByQueue.putIfAbsent(entry.getQueue(), entry);
-
-            String group = groups.findGroup(entry.getQueue());
-            // A queue of unknown group has a batch of its own. No group name contains a space.
-            GroupBatch groupBatch = batchesByGroup.computeIfAbsent(
-                    group != null ? group : " " + entry.getQueue(), unused -> new GroupBatch());
-            hasUnknownGroup |= group == null;
-            groupBatch.isBlocked |=
-                    entry.state != PendingEnqueue.State.WAITING || (hasUnknownGroup && batchesByGroup.size() > 1);
-            if (!groupBatch.isBlocked) groupBatch.addToBatch(entry);
-        }
-        if ((rejectedCount > 0 || hasCommittedMarker) && markersByQueue.isEmpty())
-            entries.stream().filter(PendingEnqueue::isMarker).forEach(this::removeMarker);
-        entries.removeIf(entry -> entry.state == PendingEnqueue.State.FINISHED);
-        if (entries.isEmpty()) entriesByKey.remove(key);
-        for (GroupBatch groupBatch : batchesByGroup.values()) {
-            if (groupBatch.batch.isEmpty()) continue;
-            List<PendingEnqueue> atomicBatch = groupBatch.batch.get(0).atomicBatch;
-            if (atomicBatch == null || atomicBatch.equals(groupBatch.batch)) {
-                send(key, groupBatch.batch);
-            } else {
-                // The batch repeats failed calls in another order, or a part of it has reached its deadline.
-                Problem problem =
-                        Problems.create(ErrorCode.UNAVAILABLE, "an earlier task of its ordering key is unresolved");
-                for (PendingEnqueue entry : groupBatch.batch) fail(entry, problem);
-                scheduleScan(key);
+            if (!position.isMarker()) continue;
+            TaskPosition firstMarker = markersByQueue.putIfAbsent(position.getQueue(), position);
+            if (position.hasOwnFailure || position.mayBeApplied) continue;
+            if (++rejectedCount > MAX_REJECTED_PER_KEY && firstMarker != null) {
+                firstMarker.requiresResume = true;
+                removeMarker(position);
             }
         }
     }
 
-    private void failIfStopped(
-            PendingEnqueue entry, Collection<PendingEnqueue> earlierMarkers, boolean mayAwaitLookup) {
+    private void failIfStopped(PendingEnqueue entry, Collection<TaskPosition> earlierMarkers, boolean mayAwaitLookup) {
         boolean mayBeSuspended = false;
-        for (PendingEnqueue marker : earlierMarkers) {
+        for (TaskPosition marker : earlierMarkers) {
             OrderingGroups.Relation relation = groups.compareQueues(entry.getQueue(), marker.getQueue());
             if (relation == OrderingGroups.Relation.SAME_GROUP) {
                 if (mayAwaitLookup && needsLookup(marker, entry)) lookUpTask(marker, entry.deadlineMillis);
@@ -260,47 +238,71 @@ final class KeySequencer {
         if (areAllKeysSuspended) {
             reject(entry, null);
         } else if (environment.getTimeMillis() >= entry.deadlineMillis || (mayBeSuspended && !mayAwaitLookup)) {
-            fail(entry, Problems.create(ErrorCode.UNAVAILABLE, "an earlier task of its ordering key is unresolved"));
+            fail(entry, UNRESOLVED_PREDECESSOR);
         }
     }
 
-    private boolean needsLookup(PendingEnqueue marker, PendingEnqueue entry) {
-        return marker.contentDigest != null
-                && !marker.requiresResume
+    /** A repeat has a later deadline than the calls that wait behind it, so its result can be too late for them. */
+    private void scheduleDeadlineScan(String key, List<TaskPosition> positions) {
+        long sentDeadlineMillis = Long.MIN_VALUE;
+        for (TaskPosition position : positions) {
+            for (PendingEnqueue call : position.calls) {
+                if (call.state == PendingEnqueue.State.SENT)
+                    sentDeadlineMillis = Math.max(sentDeadlineMillis, call.deadlineMillis);
+            }
+            PendingEnqueue oldestCall = position.calls.peek();
+            if (oldestCall == null || oldestCall.state == PendingEnqueue.State.SENT) continue;
+            if (oldestCall.hasDeadlineTimer || oldestCall.deadlineMillis >= sentDeadlineMillis) continue;
+            oldestCall.hasDeadlineTimer = true;
+            environment.schedule(
+                    Math.max(0, oldestCall.deadlineMillis - environment.getTimeMillis()), () -> scheduleScan(key));
+        }
+    }
+
+    private boolean needsLookup(TaskPosition marker, PendingEnqueue entry) {
+        return !marker.requiresResume
                 && marker.checkedCallIndex < entry.callIndex
                 && environment.getTimeMillis() < entry.deadlineMillis;
     }
 
-    private void lookUpTask(PendingEnqueue marker, long deadlineMillis) {
+    private void lookUpTask(TaskPosition marker, long deadlineMillis) {
         if (marker.isLookupPending) return;
         marker.isLookupPending = true;
         long callIndex = lastCallIndex;
-        String key = marker.task.getOrderingKey();
+        long digest = marker.contentDigest;
+        String key = marker.taskId.orderingKey();
         var query = GetTaskRequest.newBuilder()
                 .setQueue(marker.getQueue())
-                .setTaskKey(marker.task.getTaskKey())
+                .setTaskKey(marker.taskId.taskKey())
                 .setOrderingKey(key)
-                .setContentDigest(requireNonNull(marker.contentDigest));
+                .setContentDigest(digest);
         caller.call(
                 Request.newBuilder().setGetTask(query),
                 Math.min(deadlineMillis, environment.getTimeMillis() + LOOKUP_TIMEOUT_MILLIS),
                 (response, mayBeApplied) -> {
                     marker.isLookupPending = false;
-                    marker.checkedCallIndex = callIndex;
-                    if (response.hasGetTask() && marker.contentDigest != null && !marker.requiresResume)
-                        marker.committedTask = response.getGetTask();
+                    marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
+                    boolean isUnchanged = marker.isMarker() && marker.contentDigest == digest && !marker.requiresResume;
+                    if (response.hasGetTask() && isUnchanged) recordCommittedTask(marker, response.getGetTask());
                     scheduleScan(key);
                 });
     }
 
-    /** Looks up the unknown groups if an entry waits and several queues are involved. */
-    private void startLookups(String key, List<PendingEnqueue> entries) {
+    private void recordCommittedTask(TaskPosition marker, TaskStatus status) {
+        removeMarker(marker);
+        committedMarkersByTask.put(marker.taskId, new CommittedTask(marker.contentDigest, status));
+        if (committedMarkersByTask.size() > MAX_COMMITTED_MARKERS)
+            committedMarkersByTask.remove(
+                    committedMarkersByTask.keySet().iterator().next());
+    }
+
+    /** Looks up the unknown groups if a call waits and several queues are involved. */
+    private void startLookups(String key, List<TaskPosition> positions) {
         Set<String> queues = new LinkedHashSet<>();
         boolean hasWaitingEntry = false;
-        for (PendingEnqueue entry : entries) {
-            queues.add(entry.getQueue());
-
-            hasWaitingEntry |= entry.state == PendingEnqueue.State.WAITING;
+        for (TaskPosition position : positions) {
+            queues.add(position.getQueue());
+            hasWaitingEntry |= !position.isSent && !position.isMarker();
         }
         if (!hasWaitingEntry || queues.size() == 1) return;
         for (String queue : queues) groups.startLookup(queue, key);
@@ -308,10 +310,9 @@ final class KeySequencer {
 
     private void send(String key, List<PendingEnqueue> batch) {
         Request.Builder request = Request.newBuilder();
-        long deadlineMillis = Long.MAX_VALUE;
         for (PendingEnqueue entry : batch) {
             entry.state = PendingEnqueue.State.SENT;
-            deadlineMillis = Math.min(deadlineMillis, entry.deadlineMillis);
+            getPosition(entry).isSent = true;
         }
         if (batch.size() == 1) {
             request.setEnqueueTask(batch.get(0).task);
@@ -320,82 +321,105 @@ final class KeySequencer {
             for (PendingEnqueue entry : batch) tasks.addTasks(entry.task);
             request.setEnqueueTasks(tasks);
         }
-        caller.call(
-                request, deadlineMillis, (response, mayBeApplied) -> finishBatch(key, batch, response, mayBeApplied));
+        PendingEnqueue oldestCall = Collections.min(batch, Comparator.comparingLong(call -> call.deadlineMillis));
+        caller.call(request, oldestCall.deadlineMillis, (response, mayBeApplied) -> {
+            if (response.hasProblem()) failBatch(batch, oldestCall, response.getProblem(), mayBeApplied);
+            else confirmBatch(key, batch, response);
+        });
     }
 
-    private void finishBatch(String key, List<PendingEnqueue> batch, Response response, boolean mayBeApplied) {
-        Problem problem = response.getProblem();
+    private void confirmBatch(String key, List<PendingEnqueue> batch, Response response) {
+        List<TaskPosition> positions = requireNonNull(positionsByKey.get(key));
+        int removedCount = 0;
         for (int index = 0; index < batch.size(); index++) {
-            PendingEnqueue entry = batch.get(index);
-            entry.mayBeApplied |= mayBeApplied;
-            if (!response.hasProblem()) {
-                entry.state = PendingEnqueue.State.FINISHED;
-                results.succeed(
-                        entry,
-                        batch.size() == 1
-                                ? response.getEnqueueTask()
-                                : response.getEnqueueTasks().getResults(index).getTask());
-            } else if (batch.size() == 1 || entry.atomicBatch != null || (index == 0 && problem.getRetryable())) {
-                if (problem.getCode() == ErrorCode.QUEUE_NOT_FOUND) groups.forgetQueue(entry.getQueue());
-                fail(entry, problem);
+            PendingEnqueue call = batch.get(index);
+            EnqueueTaskResponse result = batch.size() == 1
+                    ? response.getEnqueueTask()
+                    : response.getEnqueueTasks().getResults(index).getTask();
+            TaskPosition position = getPosition(call);
+            call.state = PendingEnqueue.State.FINISHED;
+            results.succeed(call, result);
+            for (PendingEnqueue other : position.calls) {
+                if (other.state == PendingEnqueue.State.WAITING && other.hasSamePayload(call))
+                    confirmDuplicate(other, result.toBuilder());
+            }
+            position.calls.removeIf(other -> other.state == PendingEnqueue.State.FINISHED);
+            if (position.calls.isEmpty()) {
+                removePosition(position);
+                removedCount++;
             } else {
-                entry.state = PendingEnqueue.State.WAITING;
-                entry.mustBeSentAlone = !problem.getRetryable();
+                // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
+                position.firstCallIndex = position.calls.element().callIndex;
+                position.isSent = false;
+                position.mayBeApplied = false;
             }
         }
-        List<PendingEnqueue> entries = requireNonNull(entriesByKey.get(key));
-        if (entries.size() == batch.size() && !response.hasProblem()) {
-            entriesByKey.remove(key);
-        } else {
-            scheduleScan(key);
+        if (removedCount < batch.size()) positions.sort(Comparator.comparingLong(position -> position.firstCallIndex));
+        if (removedCount == positions.size()) positionsByKey.remove(key);
+        else scheduleScan(key);
+    }
+
+    /** A retryable {@code problem} is final only for {@code oldestCall}, whose deadline the request had. */
+    private void failBatch(
+            List<PendingEnqueue> batch, PendingEnqueue oldestCall, Problem problem, boolean mayBeApplied) {
+        for (PendingEnqueue call : batch) {
+            TaskPosition position = getPosition(call);
+            position.isSent = false;
+            position.mayBeApplied |= mayBeApplied;
+            if (batch.size() == 1 || call.atomicBatch != null || (call == oldestCall && problem.getRetryable())) {
+                if (problem.getCode() == ErrorCode.QUEUE_NOT_FOUND) groups.forgetQueue(call.getQueue());
+                fail(call, problem);
+            } else {
+                call.state = PendingEnqueue.State.WAITING;
+                position.mustBeSentAlone |= !problem.getRetryable();
+            }
         }
+        scheduleScan(oldestCall.task.getOrderingKey());
     }
 
     private void fail(PendingEnqueue entry, Problem problem) {
-        results.fail(entry, FenceqException.create(problem, entry.mayBeApplied));
-        leaveMarker(entry, PendingEnqueue.State.SUSPENDING);
+        TaskPosition position = getPosition(entry);
+        position.hasOwnFailure = true;
+        position.causeQueue = position.getQueue();
+        finishFailedCall(entry, position, FenceqException.create(problem, position.mayBeApplied));
     }
 
-    private void reject(PendingEnqueue entry, @Nullable PendingEnqueue marker) {
-        results.fail(
+    private void reject(PendingEnqueue entry, @Nullable TaskPosition marker) {
+        TaskPosition position = getPosition(entry);
+        if (marker != null && !position.hasOwnFailure) position.causeQueue = marker.causeQueue;
+        finishFailedCall(
                 entry,
+                position,
                 marker == null
-                        ? OrderingKeySuspendedException.createForAllKeys(entry.mayBeApplied)
-                        : OrderingKeySuspendedException.create(marker, entry.mayBeApplied));
-        // A task that may still commit must be resolved before any later one is sent.
-        leaveMarker(entry, entry.mayBeApplied ? PendingEnqueue.State.SUSPENDING : PendingEnqueue.State.REJECTED);
+                        ? OrderingKeySuspendedException.createForAllKeys(position.mayBeApplied)
+                        : OrderingKeySuspendedException.create(marker, position.mayBeApplied));
     }
 
-    private void leaveMarker(PendingEnqueue entry, PendingEnqueue.State state) {
-        entry.state = PendingEnqueue.State.FINISHED;
-        PendingEnqueue earlierMarker = markersByTask.get(entry.getTaskId());
-        Long digest = digestContent(entry);
-        if (earlierMarker != null) {
-            if (!digest.equals(earlierMarker.contentDigest)) {
-                earlierMarker.contentDigest = null;
-                earlierMarker.committedTask = null;
-            }
-            earlierMarker.mayBeApplied |= entry.mayBeApplied;
-            if (state == PendingEnqueue.State.SUSPENDING) earlierMarker.state = state;
-        } else if (markersByTask.size() == MAX_MARKERS) {
+    private void finishFailedCall(PendingEnqueue call, TaskPosition position, FenceqException failure) {
+        call.state = PendingEnqueue.State.FINISHED;
+        position.calls.remove(call);
+        results.fail(call, failure);
+        if (!position.isMarker()) return;
+        position.contentDigest = digestContent(call);
+        position.checkedCallIndex = lastCallIndex;
+        position.mustBeSentAlone = false;
+        if (++markerCount > MAX_MARKERS) {
             areAllKeysSuspended = true;
-        } else {
-            entry.state = state;
-            entry.contentDigest = digest;
-            entry.checkedCallIndex = lastCallIndex;
-            entry.task = entry.task.toBuilder().clearPayload().clearHeaders().build();
-            markersByTask.put(entry.getTaskId(), entry);
+            removeMarker(position);
         }
     }
 
-    private void removeMarker(PendingEnqueue marker) {
-        marker.state = PendingEnqueue.State.FINISHED;
-        markersByTask.remove(marker.getTaskId());
-        if (marker.committedTask == null) return;
-        committedMarkersByTask.put(marker.getTaskId(), marker);
-        if (committedMarkersByTask.size() > MAX_COMMITTED_MARKERS)
-            committedMarkersByTask.remove(
-                    committedMarkersByTask.keySet().iterator().next());
+    private TaskPosition getPosition(PendingEnqueue call) {
+        return requireNonNull(positionsByTask.get(call.getTaskId()));
+    }
+
+    private void removeMarker(TaskPosition marker) {
+        markerCount--;
+        removePosition(marker);
+    }
+
+    private void removePosition(TaskPosition position) {
+        position.isRemoved = true;
+        positionsByTask.remove(position.taskId);
     }
 }

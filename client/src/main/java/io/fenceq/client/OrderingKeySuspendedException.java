@@ -1,12 +1,11 @@
 package io.fenceq.client;
 
-import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 
 /**
- * An enqueue was rejected because an earlier one with its ordering key failed. Enqueue the failed task again, or call
- * {@link FenceqClient#resumeOrderingKey}.
+ * An enqueue was rejected because an earlier one with its ordering key failed. Repeat the failed and the rejected
+ * calls in their order, or call {@link FenceqClient#resumeOrderingKey}.
  */
 public final class OrderingKeySuspendedException extends FenceqException {
     private static final long serialVersionUID = 1;
@@ -18,14 +17,14 @@ public final class OrderingKeySuspendedException extends FenceqException {
                 .build());
     }
 
-    static OrderingKeySuspendedException create(PendingEnqueue marker, boolean mayBeApplied) {
-        EnqueueTaskRequest failedTask = marker.task;
+    static OrderingKeySuspendedException create(TaskPosition marker, boolean mayBeApplied) {
+        PendingEnqueue.TaskId failedTask = marker.taskId;
         String remedy =
                 marker.requiresResume ? "call resumeOrderingKey" : "enqueue that task again or call resumeOrderingKey";
         return new OrderingKeySuspendedException(
-                "orderingKey '" + failedTask.getOrderingKey()
-                        + "' is suspended because the enqueue of taskKey '" + failedTask.getTaskKey() + "' to queue '"
-                        + failedTask.getQueue() + "' failed; " + remedy,
+                "orderingKey '" + failedTask.orderingKey()
+                        + "' is suspended because the enqueue of taskKey '" + failedTask.taskKey() + "' to queue '"
+                        + failedTask.queue() + "' failed; " + remedy,
                 mayBeApplied);
     }
 

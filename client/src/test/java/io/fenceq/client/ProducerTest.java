@@ -148,7 +148,51 @@ class ProducerTest {
 
         enqueue("pay.charges", "charge", "k");
         enqueue("pay.refunds", "refund", "k");
-        takeEnqueue("charge", "refund");
+        enqueue("pay.charges", "fee", "k");
+        takeEnqueue("charge", "fee", "refund");
+    }
+
+    @Test
+    void confirmsConcurrentDuplicateAndSuspendsOnlyCallsBehindConflictingOne() {
+        enqueue("q", "first", "k");
+        enqueue("q", "charge", "k");
+        var duplicate = enqueue("q", "charge", "k");
+        enqueue("q", "fee", "k");
+        producer.enqueueTask(
+                TaskRequest.of("charge", "other").withOrderingKey("k").toProto("q"), new CompletableFuture<>());
+        var refund = enqueue("q", "refund", "k");
+        for (String taskKey : List.of("first", "charge", "fee")) getStream().accept(takeEnqueue(taskKey));
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.TASK_KEY_CONFLICT);
+
+        assertTrue(duplicate.getNow(null).getDuplicate());
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(refund));
+    }
+
+    @Test
+    void endsCallAtItsTimeoutBehindLaterDuplicateOfItsPredecessor() {
+        enqueue("q", "charge", "k");
+        environment.advance(1_000);
+        var refund = enqueueBatch("k", "refund").get(0);
+        environment.advance(28_000);
+        enqueue("q", "charge", "k");
+        environment.advance(2_000);
+
+        assertEquals(ErrorCode.UNAVAILABLE, getFailure(refund).getCode());
+    }
+
+    @Test
+    void resumeOfMissingQueueRemovesTasksOfOtherQueuesRejectedBehindIt() {
+        enqueue("missing", "charge", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.QUEUE_NOT_FOUND);
+        var refund = enqueue("q", "refund", "k");
+        for (int round = 0; round < 2; round++)
+            getStream().takeRequests().forEach(lookup -> getStream().refuse(lookup, ErrorCode.QUEUE_NOT_FOUND));
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(refund));
+        environment.advance(5_000);
+        producer.resumeOrderingKey("missing", "k");
+
+        enqueue("q", "charge", "k");
+        takeEnqueue("charge");
     }
 
     @Test

@@ -1,0 +1,244 @@
+package io.fenceq.client;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Checks random histories of one ordering key against a model: a task's first call fixes its position, which stays until
+ * the task is committed or the key is resumed.
+ */
+class ProducerOrderPropertyTest {
+    private static final List<String> QUEUES = List.of("pay.charges", "pay.refunds", "mail.receipts");
+    private static final long CALL_TIMEOUT_MILLIS = 6_000;
+    private static final long PACING_MILLIS = 5;
+
+    @Test
+    void sendsTasksInOrderOfTheirFirstCalls() {
+        for (int seed = 0; seed < 3_000; seed++) assertDoesNotThrow(new RandomHistory(seed)::runSteps, "seed=" + seed);
+    }
+
+    private record Call(EnqueueTaskRequest task, CompletableFuture<EnqueueTaskResponse> result) {}
+
+    private record ReceivedRequest(ScriptedStream stream, Request request) {}
+
+    private static final class RandomHistory {
+        private final ScriptedEnvironment environment = new ScriptedEnvironment();
+        private final SplittableRandom random;
+        private final List<String> queues;
+        private final int maxPendingCalls;
+        private final Producer producer;
+        private final List<Call> calls = new ArrayList<>();
+        private final List<ReceivedRequest> unansweredRequests = new ArrayList<>();
+        private final Set<EnqueueTaskRequest> committedTasks = new HashSet<>();
+
+        /** The model: the tasks that hold a position, in its order. */
+        private final Set<EnqueueTaskRequest> positions = new LinkedHashSet<>();
+
+        private int taskCount;
+
+        RandomHistory(int seed) {
+            random = new SplittableRandom(seed);
+            queues = QUEUES.subList(0, 1 + random.nextInt(QUEUES.size()));
+            maxPendingCalls = drawElement(List.of(2, 5, 1_000));
+            producer = new Producer(
+                    environment,
+                    ClientOptions.of(List.of("a:1"))
+                            .withCallTimeout(Duration.ofMillis(CALL_TIMEOUT_MILLIS))
+                            .withMaxPendingCalls(maxPendingCalls));
+        }
+
+        void runSteps() {
+            enqueueTask(createTask(queues.get(0)));
+            for (int step = 0; step < 80; step++) {
+                runRandomStep();
+                if (random.nextInt(3) > 0) receiveRequests();
+            }
+            if (random.nextBoolean()) checkReplayEndsSuspension();
+            producer.shutdown();
+            advanceTime(2 * CALL_TIMEOUT_MILLIS);
+            assertTrue(producer.whenTerminated().isDone(), "the shutdown has not ended");
+            for (Call call : calls) {
+                assertTrue(call.result().isDone(), "a call has no result");
+                assertTrue(call.result().isCompletedExceptionally() || committedTasks.contains(call.task()));
+            }
+        }
+
+        private void runRandomStep() {
+            String queue = drawElement(queues);
+            switch (random.nextInt(16)) {
+                case 0, 1, 2 -> enqueueTask(createTask(queue));
+                case 3, 4 -> enqueueTask(drawElement(calls).task());
+                case 5, 6 ->
+                    listPositions(queue).limit(random.nextInt(1, 6)).toList().forEach(this::enqueueTask);
+                case 7 -> enqueueAtomicBatch(queue);
+                case 8 -> advanceTime(random.nextLong(CALL_TIMEOUT_MILLIS));
+                // Another client commits the first task.
+                case 9 -> listPositions(queue).findFirst().ifPresent(this::commitTask);
+                case 10 -> {
+                    if (random.nextInt(3) == 0) resumeKey(queue);
+                }
+                default -> answerRandomRequest();
+            }
+        }
+
+        private void checkReplayEndsSuspension() {
+            advanceTime(2 * CALL_TIMEOUT_MILLIS);
+            answerAllRequests();
+            int firstIndex = calls.size();
+            List<EnqueueTaskRequest> tasks = new ArrayList<>(positions);
+            for (String queue : queues) tasks.add(createTask(queue));
+            for (EnqueueTaskRequest task : tasks) {
+                enqueueTask(task);
+                if ((calls.size() - firstIndex) % maxPendingCalls == 0) answerAllRequests();
+            }
+            answerAllRequests();
+            for (Call call : calls.subList(firstIndex, calls.size()))
+                assertTrue(call.result().getNow(null) != null, "a repeated call has no result");
+        }
+
+        private EnqueueTaskRequest createTask(String queue) {
+            return createTask(queue, "task-" + taskCount++);
+        }
+
+        private static EnqueueTaskRequest createTask(String queue, String taskKey) {
+            return TaskRequest.of(taskKey, "").withOrderingKey("k").toProto(queue);
+        }
+
+        private void enqueueTask(EnqueueTaskRequest task) {
+            producer.enqueueTask(task, recordCall(task));
+        }
+
+        private void enqueueAtomicBatch(String queue) {
+            List<EnqueueTaskRequest> tasks = new ArrayList<>();
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                EnqueueTaskRequest earlierTask = drawElement(calls).task();
+                boolean isRepeat = earlierTask.getQueue().equals(queue) && random.nextBoolean();
+                tasks.add(isRepeat ? earlierTask : createTask(queue));
+            }
+            producer.enqueueTasks(tasks, tasks.stream().map(this::recordCall).toList());
+        }
+
+        private CompletableFuture<EnqueueTaskResponse> recordCall(EnqueueTaskRequest task) {
+            if (!committedTasks.contains(task)) positions.add(task);
+            var call = new Call(task, new CompletableFuture<>());
+            calls.add(call);
+            return call.result();
+        }
+
+        private void resumeKey(String queue) {
+            boolean resumesAll = random.nextBoolean();
+            List<String> resumedQueues = queues.stream()
+                    .filter(other -> resumesAll || isSameGroup(queue, other))
+                    .toList();
+            if (resumesAll) producer.resumeAllOrderingKeys();
+            else resumedQueues.forEach(resumedQueue -> producer.resumeOrderingKey(resumedQueue, "k"));
+            positions.removeIf(task -> resumedQueues.contains(task.getQueue())
+                    && calls.stream()
+                            .noneMatch(call ->
+                                    call.task().equals(task) && !call.result().isDone()));
+        }
+
+        private void advanceTime(long durationMillis) {
+            environment.advance(durationMillis);
+            receiveRequests();
+        }
+
+        /** Any request may commit, so its uncommitted tasks must be the first of their group. */
+        private void receiveRequests() {
+            environment.advance(0);
+            for (ScriptedStream stream : environment.streams) {
+                for (Request request : stream.takeRequests()) {
+                    unansweredRequests.add(new ReceivedRequest(stream, request));
+                    List<EnqueueTaskRequest> tasks = listTasks(request).stream()
+                            .filter(task -> !committedTasks.contains(task))
+                            .distinct()
+                            .toList();
+                    if (tasks.isEmpty()) continue;
+                    assertEquals(
+                            listPositions(tasks.get(0).getQueue())
+                                    .limit(tasks.size())
+                                    .toList(),
+                            tasks);
+                }
+            }
+        }
+
+        /** The request may have timed out, or its stream may be lost: its commit is then a late success. */
+        private void answerRandomRequest() {
+            receiveRequests();
+            if (unansweredRequests.isEmpty()) return;
+            ReceivedRequest received = drawElement(unansweredRequests);
+            if (received.stream().isClosed || random.nextInt(3) > 0) {
+                executeRequest(received);
+            } else if (random.nextInt(4) == 0) {
+                received.stream().disconnect();
+            } else {
+                ErrorCode code = drawElement(
+                        List.of(ErrorCode.UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.PERMISSION_DENIED));
+                // A final refusal of a group lookup would merge the groups.
+                if (received.request().hasGetQueue()) code = ErrorCode.UNAVAILABLE;
+                if (code != ErrorCode.OUTCOME_UNKNOWN) unansweredRequests.remove(received);
+                received.stream().refuse(received.request(), code);
+            }
+            receiveRequests();
+        }
+
+        private void answerAllRequests() {
+            for (advanceTime(PACING_MILLIS); !unansweredRequests.isEmpty(); advanceTime(PACING_MILLIS))
+                executeRequest(unansweredRequests.get(0));
+        }
+
+        private void executeRequest(ReceivedRequest received) {
+            unansweredRequests.remove(received);
+            Request request = received.request();
+            listTasks(request).forEach(this::commitTask);
+            if (received.stream().isClosed) return;
+            boolean isMissing = request.hasGetTask()
+                    && !committedTasks.contains(createTask(
+                            request.getGetTask().getQueue(),
+                            request.getGetTask().getTaskKey()));
+            if (isMissing) received.stream().refuse(request, ErrorCode.TASK_NOT_FOUND);
+            else received.stream().accept(request);
+        }
+
+        private void commitTask(EnqueueTaskRequest task) {
+            committedTasks.add(task);
+            positions.remove(task);
+        }
+
+        private Stream<EnqueueTaskRequest> listPositions(String queue) {
+            return positions.stream().filter(task -> isSameGroup(queue, task.getQueue()));
+        }
+
+        private static boolean isSameGroup(String queue, String otherQueue) {
+            return queue.startsWith("pay.") == otherQueue.startsWith("pay.");
+        }
+
+        private static List<EnqueueTaskRequest> listTasks(Request request) {
+            return request.hasEnqueueTask()
+                    ? List.of(request.getEnqueueTask())
+                    : request.getEnqueueTasks().getTasksList();
+        }
+
+        private <T> T drawElement(List<T> elements) {
+            return elements.get(random.nextInt(elements.size()));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+import type { FenceqError } from "./errors.js";
+import type { EnqueueTaskRequest, EnqueueTaskResponse } from "./protocol.js";
+
+/** One call that enqueues a task. */
+export class PendingEnqueue {
+  state: "WAITING" | "SENT" | "FINISHED" = "WAITING";
+  /** Equal for all calls with one queue, ordering key and task key. */
+  readonly taskId: string;
+  /** The index among all keyed enqueues of the client, in call order. */
+  callIndex = 0;
+  hasDeadlineTimer = false;
+  /** The tasks, this one included, that are sent together or not at all. They share this list. */
+  atomicBatch?: PendingEnqueue[];
+
+  constructor(
+    readonly task: EnqueueTaskRequest,
+    readonly byteCount: number,
+    readonly deadlineMillis: number,
+    readonly succeed: (response: EnqueueTaskResponse) => void,
+    readonly fail: (error: FenceqError) => void,
+  ) {
+    const { queue, orderingKey = "", taskKey } = task;
+    this.taskId = `${queue.length},${orderingKey.length},${queue}${orderingKey}${taskKey}`;
+  }
+
+  hasSamePayload(other: PendingEnqueue): boolean {
+    const [payload, otherPayload] = [this.task.payload, other.task.payload];
+    return payload !== undefined && otherPayload !== undefined && Buffer.compare(payload, otherPayload) === 0;
+  }
+}
+
+/** A task's position in the order of its key, shared by all calls for that task. See KeySequencer. */
+export class TaskPosition {
+  readonly taskId: string;
+  readonly queue: string;
+  readonly orderingKey: string;
+  readonly taskKey: string;
+  /** The calls without a result, in call order. */
+  calls: PendingEnqueue[] = [];
+  /** The `callIndex` by which the positions of a key are sorted. */
+  firstCallIndex: number;
+  isSent = false;
+  isRemoved = false;
+  mayBeApplied = false;
+  /** Its result must be known before any later task is sent. */
+  mustBeSentAlone = false;
+  /** Whether a call has failed for another reason than an earlier task's failure. */
+  hasOwnFailure = false;
+  /** The queue of the task whose failure made this one fail. Resuming that queue removes this position too. */
+  causeQueue: string;
+  /** Identifies the content of the latest failed call. Absent if that call was invalid. */
+  contentDigest?: string;
+  isLookupPending = false;
+  /** The task was still unresolved after the calls up to this index, so those need no further lookup. */
+  checkedCallIndex = 0;
+  /** Later positions were dropped, so committing this task must not end the suspension. */
+  requiresResume = false;
+
+  constructor({ taskId, task, callIndex }: PendingEnqueue) {
+    this.taskId = taskId;
+    this.queue = this.causeQueue = task.queue;
+    this.orderingKey = task.orderingKey ?? "";
+    this.taskKey = task.taskKey;
+    this.firstCallIndex = callIndex;
+  }
+
+  /** Returns whether every call has failed, so that the position suspends the later ones. */
+  isMarker(): boolean {
+    return this.calls.length === 0 && !this.isRemoved;
+  }
+}

@@ -1,0 +1,210 @@
+// Checks random histories of one ordering key against a model: a task's first call fixes its position, which stays
+// until the task is committed or the key is resumed. A task is written as "group.queue/taskKey".
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import { resolveClientOptions } from "../dist/options.js";
+import { Producer } from "../dist/producer.js";
+import { createProblem } from "../dist/protocol.js";
+import { createManualClock, ScriptedBrokers } from "./scripted-brokers.js";
+
+const QUEUES = ["pay.charges", "pay.refunds", "mail.receipts"];
+const CALL_TIMEOUT_MILLIS = 500;
+/** Exceeds the call timeout plus the timeout of a group lookup. */
+const DRAIN_MILLIS = 6_000;
+
+const getGroup = (taskOrQueue) => taskOrQueue.split(".")[0];
+const getQueue = (task) => task.split("/")[0];
+const formatTask = ({ queue, taskKey }) => `${queue}/${taskKey}`;
+const listTasks = ({ enqueueTask, enqueueTasks }) =>
+  (enqueueTask ? [enqueueTask] : (enqueueTasks?.tasks ?? [])).map(formatTask);
+
+class RandomHistory {
+  calls = [];
+  unansweredRequests = [];
+  committedTasks = new Set();
+  /** The model: the tasks that hold a position, in its order. */
+  positions = new Set();
+  drawCount = 0;
+  taskCount = 0;
+
+  constructor(clock, seed) {
+    this.seed = seed;
+    this.brokers = new ScriptedBrokers(clock);
+    this.queues = QUEUES.slice(0, 1 + this.drawInteger(QUEUES.length));
+    this.hasInvalidCalls = this.drawInteger(2) === 0;
+    this.maxPendingCalls = this.drawElement([2, 5, 1000]);
+    const options = { addresses: ["a:1"], callTimeoutMillis: CALL_TIMEOUT_MILLIS, onWarning() {} };
+    const settings = resolveClientOptions({ ...options, maxPendingCalls: this.maxPendingCalls });
+    this.producer = new Producer(settings, this.brokers.openLink);
+  }
+
+  async runSteps() {
+    this.enqueueTask(this.createTask(this.queues[0]));
+    for (let step = 0; step < 80; step++) {
+      await this.runRandomStep();
+      if (this.drawInteger(3) > 0) await this.receiveRequests();
+    }
+    // An invalid call must be repeated even if its task is committed, which the model does not track.
+    if (!this.hasInvalidCalls) await this.checkReplayEndsSuspension();
+    let isTerminated = false;
+    void this.producer.shutdown().then(() => (isTerminated = true));
+    await this.receiveRequests(DRAIN_MILLIS);
+    assert.ok(isTerminated, "the shutdown has not ended");
+    for (const { task, outcome } of this.calls) {
+      assert.ok(outcome, `${task} has no result, or an error without a code`);
+      assert.ok(outcome !== "OK" || this.committedTasks.has(task));
+    }
+  }
+
+  async runRandomStep() {
+    const queue = this.drawElement(this.queues);
+    const choice = this.drawInteger(17);
+    if (choice < 3) this.enqueueTask(this.createTask(queue));
+    else if (choice < 5) this.enqueueTask(this.drawElement(this.calls).task);
+    else if (choice < 7) for (const task of this.listPositions(queue, 1 + this.drawInteger(5))) this.enqueueTask(task);
+    else if (choice === 7) this.enqueueAtomicBatch(queue);
+    else if (choice === 8) await this.receiveRequests(this.drawInteger(CALL_TIMEOUT_MILLIS));
+    // Another client commits the first task.
+    else if (choice === 9) this.commitTasks(this.listPositions(queue, 1));
+    else if (choice === 10 && this.drawInteger(3) === 0) await this.resumeKey(queue);
+    else if (choice === 11 && this.hasInvalidCalls) this.enqueueTask(this.drawElement(this.calls).task, 1250);
+    else await this.answerRandomRequest();
+  }
+
+  async checkReplayEndsSuspension() {
+    await this.receiveRequests(DRAIN_MILLIS);
+    await this.answerAllRequests();
+    const tasks = [...this.positions, ...this.queues.map((queue) => this.createTask(queue))];
+    for (const [index, task] of tasks.entries()) {
+      this.enqueueTask(task);
+      if ((index + 1) % this.maxPendingCalls === 0) await this.answerAllRequests();
+    }
+    await this.answerAllRequests();
+    for (const call of this.calls.slice(-tasks.length)) assert.equal(call.outcome, "OK");
+  }
+
+  createTask(queue) {
+    return `${queue}/task-${this.taskCount++}`;
+  }
+
+  enqueueTask(task, payload = "") {
+    const request = { taskKey: task.split("/")[1], orderingKey: "k", payload };
+    this.recordCall(task, this.producer.enqueueTask(getQueue(task), request));
+  }
+
+  enqueueAtomicBatch(queue) {
+    const tasks = Array.from({ length: 1 + this.drawInteger(3) }, () => {
+      const { task } = this.drawElement(this.calls);
+      return getQueue(task) === queue && this.drawInteger(2) === 0 ? task : this.createTask(queue);
+    });
+    const requests = tasks.map((task) => ({ taskKey: task.split("/")[1], orderingKey: "k", payload: "" }));
+    this.producer.enqueueTasks(queue, requests).forEach((result, index) => this.recordCall(tasks[index], result));
+  }
+
+  recordCall(task, result) {
+    if (!this.committedTasks.has(task)) this.positions.add(task);
+    const call = { task };
+    this.calls.push(call);
+    result.then(
+      () => (call.outcome = "OK"),
+      (error) => (call.outcome = error.code),
+    );
+  }
+
+  async resumeKey(queue) {
+    const resumesAll = this.drawInteger(2) === 0;
+    const resumedQueues = this.queues.filter((other) => resumesAll || getGroup(other) === getGroup(queue));
+    if (resumesAll) this.producer.sequencer.resumeAllKeys();
+    else for (const resumedQueue of resumedQueues) this.producer.sequencer.resumeKey(resumedQueue, "k");
+    await Promise.resolve();
+    for (const task of this.positions) {
+      const isPending = this.calls.some((call) => call.task === task && !call.outcome);
+      if (resumedQueues.includes(getQueue(task)) && !isPending) this.positions.delete(task);
+    }
+  }
+
+  /** Any request may commit, so its uncommitted tasks must be the first of their group. */
+  async receiveRequests(durationMillis = 0) {
+    await this.brokers.advanceTime(durationMillis);
+    for (const stream of this.brokers.streams) {
+      for (const request of stream.requests.splice(0)) {
+        this.unansweredRequests.push({ stream, request });
+        const tasks = [...new Set(listTasks(request))].filter((task) => !this.committedTasks.has(task));
+        if (tasks.length > 0) assert.deepEqual(tasks, this.listPositions(tasks[0], tasks.length));
+      }
+    }
+  }
+
+  /** The request may have timed out, or its stream may be lost: its commit is then a late success. */
+  async answerRandomRequest() {
+    await this.receiveRequests();
+    if (this.unansweredRequests.length === 0) return;
+    const index = this.drawInteger(this.unansweredRequests.length);
+    const { stream, request } = this.unansweredRequests[index];
+    if (stream.isClosed || this.drawInteger(3) > 0) {
+      this.executeRequest(index);
+    } else if (this.drawInteger(4) === 0) {
+      stream.disconnect();
+    } else {
+      // A final refusal of a group lookup would merge the groups.
+      const code = this.drawElement([
+        "UNAVAILABLE",
+        "OUTCOME_UNKNOWN",
+        ...(request.getQueue ? [] : ["PERMISSION_DENIED"]),
+      ]);
+      if (code !== "OUTCOME_UNKNOWN") this.unansweredRequests.splice(index, 1);
+      stream.respond(request, { problem: createProblem(code, "scripted") });
+    }
+    await this.receiveRequests();
+  }
+
+  async answerAllRequests() {
+    for (await this.receiveRequests(); this.unansweredRequests.length > 0; await this.receiveRequests()) {
+      this.executeRequest(0);
+    }
+  }
+
+  executeRequest(index) {
+    const [{ stream, request }] = this.unansweredRequests.splice(index, 1);
+    this.commitTasks(listTasks(request));
+    if (!stream.isClosed) stream.respond(request, this.createResult(request));
+  }
+
+  createResult({ getQueue, getTask, enqueueTasks }) {
+    if (getQueue) return { getQueue: { queue: getQueue.queue, orderingGroup: getGroup(getQueue.queue) } };
+    if (enqueueTasks) return { enqueueTasks: { results: enqueueTasks.tasks.map(() => ({ task: {} })) } };
+    if (!getTask) return { enqueueTask: {} };
+    const isCommitted = this.committedTasks.has(formatTask(getTask));
+    return isCommitted ? { getTask: {} } : { problem: createProblem("TASK_NOT_FOUND", "scripted") };
+  }
+
+  commitTasks(tasks) {
+    for (const task of tasks) {
+      this.committedTasks.add(task);
+      this.positions.delete(task);
+    }
+  }
+
+  listPositions(taskOrQueue, maxCount) {
+    return [...this.positions].filter((task) => getGroup(task) === getGroup(taskOrQueue)).slice(0, maxCount);
+  }
+
+  drawInteger(limit) {
+    return createHash("sha256").update(`${this.seed}/${this.drawCount++}`).digest().readUInt32BE() % limit;
+  }
+
+  drawElement(elements) {
+    return elements[this.drawInteger(elements.length)];
+  }
+}
+
+test("tasks are sent in the order of their first calls", async (context) => {
+  const clock = createManualClock(context);
+  context.mock.method(Math, "random", () => 0.5);
+  for (let seed = 0; seed < 500; seed++) {
+    await new RandomHistory(clock, seed).runSteps().catch((cause) => {
+      throw new Error(`seed=${seed}: ${cause.message}`, { cause });
+    });
+  }
+});

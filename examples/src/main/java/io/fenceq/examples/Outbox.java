@@ -8,6 +8,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class Outbox {
     /**
      * Enqueues the oldest rows, deletes those that fenceq has confirmed, and returns their number. Call it in a loop, on
      * a connection in auto-commit mode. After a crash, or with several relays, the task keys remove the duplicates.
+     * It resumes the keys of failed rows, so {@code client} must enqueue those keys only through the outbox.
      *
      * @throws FenceqException if a row was not enqueued; it and the later rows of its key stay for the next call
      */
@@ -83,6 +85,9 @@ public final class Outbox {
     private static List<Enqueue> enqueueOldestRows(Connection connection, FenceqClient client, Set<String> skippedKeys)
             throws SQLException {
         List<Enqueue> batch = new ArrayList<>();
+        // A row is enqueued only after its predecessor is confirmed, because another relay can resume the key at any
+        // time.
+        Map<String, CompletableFuture<?>> lastResultsByKey = new HashMap<>();
         // It keeps no watermark, which would skip a row whose transaction commits after one with a higher ID.
         try (PreparedStatement query =
                 connection.prepareStatement("SELECT * FROM outbox WHERE ordering_key <> ALL (?) ORDER BY id LIMIT ?")) {
@@ -93,12 +98,23 @@ public final class Outbox {
                     String key = row.getString("ordering_key");
                     TaskRequest task = TaskRequest.of(row.getString("task_key"), row.getBytes("payload"))
                             .withOrderingKey(key);
-                    batch.add(
-                            new Enqueue(row.getLong("id"), key, client.enqueueTaskAsync(row.getString("queue"), task)));
+                    String queue = row.getString("queue");
+                    CompletableFuture<?> result = lastResultsByKey
+                            .getOrDefault(key, CompletableFuture.completedFuture(null))
+                            .thenCompose(unused -> enqueueRow(client, queue, key, task));
+                    lastResultsByKey.put(key, result);
+                    batch.add(new Enqueue(row.getLong("id"), key, result));
                 }
             }
         }
         return batch;
+    }
+
+    /** The table keeps the order. A suspension would outlast a row that an operator corrects or deletes. */
+    private static CompletableFuture<?> enqueueRow(FenceqClient client, String queue, String key, TaskRequest task) {
+        return client.enqueueTaskAsync(queue, task).whenComplete((response, failure) -> {
+            if (failure != null) client.resumeOrderingKey(queue, key);
+        });
     }
 
     /** Waits for the results of {@code batch}, and adds each key's first failure to {@code failuresByKey}. */

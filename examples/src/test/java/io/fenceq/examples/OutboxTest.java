@@ -111,6 +111,20 @@ class OutboxTest {
     }
 
     @Test
+    void relaysKeyAfterItsRefusedRowIsCorrected(FenceqClient client) throws Exception {
+        client.createQueue("payouts", "payouts");
+        addTask(relay, "mistyped", "account-7", "first");
+        addTask(relay, "payouts", "account-7", "second");
+        assertThrows(FenceqException.class, () -> Outbox.relayTasks(relay, client));
+
+        try (var statement = relay.createStatement()) {
+            statement.execute("UPDATE outbox SET queue = 'payouts' WHERE queue = 'mistyped'");
+        }
+        assertEquals(2, Outbox.relayTasks(relay, client));
+        assertEquals(List.of("first", "second"), listTaskKeys(client, "payouts"));
+    }
+
+    @Test
     void relaysOtherKeysBehindFullBatchOfConflictingKey(FenceqClient client) throws Exception {
         client.createQueue("fees", "fees");
         client.enqueueTask("fees", TaskRequest.of("fee-0", "another payload"));
@@ -125,7 +139,6 @@ class OutboxTest {
         try (var statement = relay.createStatement()) {
             statement.execute("DELETE FROM outbox WHERE task_key = 'fee-0'");
         }
-        client.resumeOrderingKey("fees", "account-5");
         assertEquals(1_099, Outbox.relayTasks(relay, client) + Outbox.relayTasks(relay, client));
     }
 

@@ -18,6 +18,7 @@ managed:
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.TaskPayload.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.KeyHistoryEntry.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.RepairTaskRequest.expected_task_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.RepairTaskRequest.max_successor_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Partition.read_watermark }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Partition.ack_watermark }
 plugins:

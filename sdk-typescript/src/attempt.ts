@@ -14,6 +14,8 @@ export type AttemptState = "CONFIRMING" | "AWAITING_SLOT" | "RUNNING" | "REPORTI
 
 /** After this time without a slot, the task is released to other workers. */
 const MAX_SLOT_WAIT_MILLIS = 1_000;
+/** After this many tries that may have extended the lease without starting the handler, the task is released. */
+const MAX_CONFIRMATIONS = 3;
 const REQUEST_OVERHEAD_BYTES = 64 + 3 * MAX_ERROR_LENGTH;
 
 /** One attempt that a worker holds, from its hand-out until the broker has confirmed or rejected its outcome. */
@@ -31,6 +33,7 @@ export class Attempt {
   /** The try in flight or awaiting its retry. The response to any other changes nothing. */
   private currentCall?: Exchange;
   private retryCount = 0;
+  private confirmationCount = 0;
   private leaseMillis = 0;
   /** The lease lasts at least until this local time. */
   private leaseDeadlineMillis = -Infinity;
@@ -150,7 +153,7 @@ export class Attempt {
 
   private callHandler(handler: TaskHandler, task: Task): unknown {
     const nowMillis = getTimeMillis();
-    if (nowMillis >= this.refreshLeaseDeadline()) this.cancelHandler();
+    if (this.session.isStopping || nowMillis >= this.refreshLeaseDeadline()) this.cancelHandler();
     if (!this.cancellation) throw new Error("the attempt was cancelled before its handler started");
     this.stateDeadlineMillis = nowMillis + this.session.settings.attemptTimeoutMillis;
     this.session.scheduleTimer(this.stateDeadlineMillis);
@@ -208,6 +211,10 @@ export class Attempt {
   }
 
   private send(request: Request): void {
+    if (this.state === "CONFIRMING" && this.confirmationCount === MAX_CONFIRMATIONS) {
+      this.release();
+      return;
+    }
     let sentMillis = 0;
     const call: Exchange = {
       request,
@@ -224,6 +231,8 @@ export class Attempt {
       },
       onResponse: (response, isStreamLost) => {
         if (this.currentCall !== call) return;
+        const mayBeApplied = !response.problem || response.problem.code === "OUTCOME_UNKNOWN";
+        if (this.state === "CONFIRMING" && mayBeApplied) this.confirmationCount++;
         if (isStreamLost) this.send(request);
         else this.handleResponse(call, response, sentMillis);
       },

@@ -1,6 +1,7 @@
 import { randomInt } from "node:crypto";
 import { BrokerAddresses } from "./broker-addresses.js";
 import { BrokerStream, type Exchange } from "./broker-stream.js";
+import { countDueElements, insertByDeadline } from "./deadline-order.js";
 import type { LinkOpener } from "./grpc-link.js";
 import type { ClientSettings } from "./options.js";
 import { PreferredBroker } from "./preferred-broker.js";
@@ -13,6 +14,8 @@ export interface StreamObserver {
   onStreamReady(firstFrame: ServerFrame): void;
   /** The stream is no longer current: `onFrame` gets none of its later frames. */
   onStreamEnded?(): void;
+  /** The current stream is about to be closed, because it is silent. */
+  onStreamSilent?(): void;
   onFrame(frame: ServerFrame): void;
   /** The broker refused the stream with a problem that is not retryable. */
   onStreamRefused?(problem: Problem): void;
@@ -46,7 +49,8 @@ export class BrokerConnection {
   isReady = false;
   readonly preferredBroker: PreferredBroker;
   private readonly addresses: BrokerAddresses;
-  private unsentExchanges: Exchange[] = [];
+  /** The earliest deadline first. */
+  private readonly unsentExchanges: Exchange[] = [];
   /** The four streams below, and earlier ones that received go_away and still owe responses. */
   private readonly streams = new Set<BrokerStream>();
   private currentStream?: BrokerStream;
@@ -105,13 +109,13 @@ export class BrokerConnection {
     clearInterval(this.tickTimer);
     for (const stream of this.streams) stream.link.close();
     this.streams.clear();
-    this.unsentExchanges = [];
+    this.unsentExchanges.length = 0;
   }
 
   send(exchange: Exchange): void {
     if (this.isClosed) return;
     this.start();
-    this.unsentExchanges.push(exchange);
+    insertByDeadline(this.unsentExchanges, exchange);
     this.scheduleFlush();
   }
 
@@ -129,10 +133,7 @@ export class BrokerConnection {
   private flush(): void {
     this.isFlushScheduled = false;
     if (!this.isReady) return;
-    this.currentStream?.sendExchanges(
-      this.unsentExchanges.splice(0),
-      (frame) => this.observer?.fillFrame(frame) ?? false,
-    );
+    this.currentStream?.sendExchanges(this.unsentExchanges, (frame) => this.observer?.fillFrame(frame) ?? false);
   }
 
   private handleFrame(stream: BrokerStream, frame: ServerFrame): void {
@@ -234,6 +235,7 @@ export class BrokerConnection {
   private createStream(address: string): BrokerStream {
     const stream: BrokerStream = new BrokerStream(address, this.openLink, {
       onFrame: (frame) => this.handleFrame(stream, frame),
+      onWritable: () => this.scheduleFlush(),
       onClosed: (reason) => this.closeStream(stream, reason),
     });
     this.streams.add(stream);
@@ -248,10 +250,10 @@ export class BrokerConnection {
     if (this.isReady && !this.nextStream) this.addresses.recordStableStream();
     const nowMillis = getTimeMillis();
     for (const stream of [...this.streams]) this.checkStream(stream, nowMillis);
-    const exchanges = this.unsentExchanges;
-    this.unsentExchanges = exchanges.filter((exchange) => exchange.deadlineMillis > nowMillis);
-    for (const exchange of exchanges.filter((exchange) => exchange.deadlineMillis <= nowMillis)) {
-      const detail = `no broker was reachable at ${this.addresses.all.join(",")}${this.latestFailure}`;
+    for (const exchange of this.unsentExchanges.splice(0, countDueElements(this.unsentExchanges, nowMillis))) {
+      const detail = this.isReady
+        ? "the connection was busy with earlier requests until the deadline"
+        : `no broker was reachable at ${this.addresses.all.join(",")}${this.latestFailure}`;
       exchange.onResponse(createProblemResponse("UNAVAILABLE", detail), false);
     }
     if (this.isClosed) return;
@@ -301,6 +303,7 @@ export class BrokerConnection {
   }
 
   private checkStream(stream: BrokerStream, nowMillis: number): void {
+    const isLosingRequests = stream.countUnansweredTick(TICK_MILLIS, nowMillis);
     stream.expireExchanges(nowMillis);
     const isCurrent = stream === this.currentStream;
     const isConnecting =
@@ -310,8 +313,9 @@ export class BrokerConnection {
     const isFailing = isCurrent && hasAlternative && stream.failingTickCount >= 0;
     if (++stream.silentTickCount > maxSilentTicks) {
       this.silenceBackoffEndMillis = nowMillis + SILENCE_BACKOFF_MILLIS;
+      if (isCurrent) this.observer?.onStreamSilent?.();
       this.closeStream(stream, `it sent nothing for ${maxSilentTicks * TICK_MILLIS} ms`);
-    } else if (isFailing && ++stream.failingTickCount > MAX_FAILING_TICKS) {
+    } else if (isLosingRequests || (isFailing && ++stream.failingTickCount > MAX_FAILING_TICKS)) {
       this.closeStream(stream, `it served no request for ${MAX_FAILING_TICKS * TICK_MILLIS} ms`);
       // This broker accepts streams, so a return to it would succeed while it still serves nothing.
       this.addresses.stopPreferring(stream.address);

@@ -1,5 +1,6 @@
 import type { Link, LinkListener, LinkOpener } from "./grpc-link.js";
 import { ClientFrame, createProblemResponse, type Request, type Response } from "./protocol.js";
+import { ResponseTimer, type SentRequest } from "./response-timer.js";
 import { getTimeMillis } from "./time.js";
 
 /** One try of a request. It ends with exactly one call of `onResponse`, unless the connection is closed. */
@@ -15,7 +16,6 @@ export interface Exchange {
   onResponse(response: Response, isStreamLost: boolean): void;
 }
 
-const RESPONSE_TIMEOUT_MILLIS = 15_000;
 const MAX_FRAME_BYTES = 1 << 20;
 const MAX_FRAME_REQUESTS = 1_000;
 const MAX_REQUEST_BYTES = 4 << 20;
@@ -30,17 +30,27 @@ export class BrokerStream {
   /** Ticks since the first retryable problem that no other response followed, or -1. */
   failingTickCount = -1;
   readonly link: Link;
-  private readonly exchangesById = new Map<number, Exchange>();
+  private readonly exchangesById = new Map<number, SentRequest & { exchange: Exchange }>();
+  private readonly responseTimer = new ResponseTimer();
+  private hasIncompleteFrame = false;
+  private hasTaskSinceLastTick = false;
   private lastRequestId = 0;
 
   constructor(
     readonly address: string,
     openLink: LinkOpener,
-    listener: LinkListener,
+    listener: Omit<LinkListener, "onBytesReceived">,
   ) {
     this.link = openLink(address, {
+      onBytesReceived: () => {
+        this.silentTickCount = 0;
+        this.hasIncompleteFrame = true;
+      },
+      onWritable: () => listener.onWritable(),
       onFrame: (frame) => {
         this.silentTickCount = 0;
+        this.hasIncompleteFrame = false;
+        this.hasTaskSinceLastTick ||= frame.tasks.length > 0;
         this.incarnation ??= frame.broker?.incarnation;
         this.isSlow = frame.slow ?? this.isSlow;
         listener.onFrame(frame);
@@ -53,15 +63,28 @@ export class BrokerStream {
     return this.exchangesById.size > 0;
   }
 
-  /** `fillFrame` adds fields to each frame, and returns whether it must be sent even without requests. */
+  /**
+   * Removes and sends the first of `exchanges` while the link is writable. `fillFrame` adds fields to each frame, and
+   * returns whether it must be sent even without requests.
+   */
   sendExchanges(exchanges: Exchange[], fillFrame: (frame: ClientFrame) => boolean): void {
-    const nowMillis = getTimeMillis();
-    let frame = ClientFrame.create();
-    let frameBytes = 0;
-    const sendFrame = () => {
+    do {
+      const frame = ClientFrame.create({ workerTimeMillis: getTimeMillis() });
+      if (!this.link.needsDrain) this.addRequests(frame, exchanges);
       if (fillFrame(frame) || frame.requests.length > 0) this.link.send(frame);
-    };
-    for (const exchange of exchanges) {
+    } while (exchanges.length > 0 && !this.link.needsDrain);
+  }
+
+  private addRequests(frame: ClientFrame, exchanges: Exchange[]): void {
+    const nowMillis = getTimeMillis();
+    let requestCount = 0;
+    let frameBytes = 0;
+    for (const { byteCount } of exchanges) {
+      if (requestCount === MAX_FRAME_REQUESTS || (requestCount > 0 && frameBytes + byteCount > MAX_FRAME_BYTES)) break;
+      requestCount++;
+      frameBytes += byteCount;
+    }
+    for (const exchange of exchanges.splice(0, requestCount)) {
       if (exchange.confirmSend?.(nowMillis) === false) continue;
       if (exchange.byteCount > MAX_REQUEST_BYTES) {
         // The broker would close the stream, and with it the other requests.
@@ -69,22 +92,25 @@ export class BrokerStream {
         exchange.onResponse(createProblemResponse("PAYLOAD_TOO_LARGE", detail), false);
         continue;
       }
-      if (frameBytes + exchange.byteCount > MAX_FRAME_BYTES || frame.requests.length === MAX_FRAME_REQUESTS) {
-        sendFrame();
-        frame = ClientFrame.create();
-        frameBytes = 0;
-      }
-      const timeoutMillis = RESPONSE_TIMEOUT_MILLIS + Math.max(0, exchange.request.leaseTasks?.waitMillis ?? 0);
-      exchange.deadlineMillis = Math.min(exchange.deadlineMillis, nowMillis + timeoutMillis);
-      this.exchangesById.set(++this.lastRequestId, exchange);
+      this.exchangesById.set(++this.lastRequestId, { exchange, frameBytes, waitedMillis: 0 });
       frame.requests.push({ ...exchange.request, id: this.lastRequestId });
-      frameBytes += exchange.byteCount;
     }
-    sendFrame();
+  }
+
+  /** See `ResponseTimer.countTick`. Responses may wait behind data that is arriving. */
+  countUnansweredTick(tickMillis: number, nowMillis: number): boolean {
+    const isReceiving = this.hasIncompleteFrame || this.hasTaskSinceLastTick;
+    this.hasTaskSinceLastTick = false;
+    return this.responseTimer.countTick(this.exchangesById, isReceiving ? 0 : tickMillis, nowMillis);
   }
 
   deliverResponse(response: Response): void {
-    const exchange = this.exchangesById.get(response.id);
+    this.responseTimer.recordResponse(response.id);
+    this.finishExchange(response);
+  }
+
+  private finishExchange(response: Response): void {
+    const exchange = this.exchangesById.get(response.id)?.exchange;
     if (!exchange) return; // It timed out.
     this.exchangesById.delete(response.id);
     const code = response.problem?.code;
@@ -94,10 +120,10 @@ export class BrokerStream {
   }
 
   expireExchanges(nowMillis: number): void {
-    for (const [id, exchange] of this.exchangesById) {
+    for (const [id, { exchange }] of this.exchangesById) {
       if (exchange.deadlineMillis > nowMillis) continue;
       const response = createProblemResponse("OUTCOME_UNKNOWN", `broker ${this.address} did not respond in time`);
-      this.deliverResponse({ ...response, id });
+      this.finishExchange({ ...response, id });
     }
   }
 
@@ -105,6 +131,6 @@ export class BrokerStream {
     const response = createProblemResponse("OUTCOME_UNKNOWN", `no response from broker ${this.address}: ${reason}`);
     const exchanges = [...this.exchangesById.values()];
     this.exchangesById.clear();
-    for (const exchange of exchanges) exchange.onResponse(response, true);
+    for (const { exchange } of exchanges) exchange.onResponse(response, true);
   }
 }

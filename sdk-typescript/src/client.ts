@@ -1,5 +1,5 @@
 import { FenceqAdmin } from "./admin.js";
-import { createLinkOpener, type LinkOpener } from "./grpc-link.js";
+import { createLinkOpener, loadCredentials, type Credentials, type LinkOpener } from "./grpc-link.js";
 import { watchLeases } from "./lease-thread.js";
 import { resolveClientOptions, resolveWorkerOptions } from "./options.js";
 import type { ClientOptions, ClientSettings, WorkerOptions } from "./options.js";
@@ -19,7 +19,7 @@ import { WorkerSession } from "./worker-session.js";
 export class FenceqClient {
   /** Changes queues, and inspects and repairs tasks. */
   readonly admin: FenceqAdmin = new FenceqAdmin(this);
-  readonly #options: ClientOptions;
+  readonly #credentials: Credentials;
   readonly #settings: ClientSettings;
   readonly #openLink: LinkOpener;
   readonly #producer: Producer;
@@ -27,9 +27,9 @@ export class FenceqClient {
   #closing?: Promise<void>;
 
   private constructor(options: ClientOptions) {
-    this.#options = { ...options };
     this.#settings = resolveClientOptions(options);
-    this.#openLink = createLinkOpener(options, this.#settings.warn);
+    this.#credentials = loadCredentials(options);
+    this.#openLink = createLinkOpener(this.#credentials, this.#settings.warn);
     this.#producer = new Producer(this.#settings, this.#openLink);
   }
 
@@ -105,7 +105,7 @@ export class FenceqClient {
     let stopWatchingLeases: () => void;
     const worker = new Worker((listener) => {
       const session = new WorkerSession(this.#settings, this.#openLink, queueList, settings, handler, listener);
-      stopWatchingLeases = watchLeases(session.leaseTable, this.#options, this.#settings.warn);
+      stopWatchingLeases = watchLeases(session.leaseTable, this.#credentials, this.#settings);
       return session;
     });
     this.#workers.add(worker);

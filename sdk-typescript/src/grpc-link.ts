@@ -8,12 +8,17 @@ import { schedule } from "./time.js";
 
 /** One OpenStream call. Its listener gets no event after `close`. */
 export interface Link {
+  /** While true, the sender should start no further large frame, and wait for `onWritable`. */
+  readonly needsDrain: boolean;
   send(frame: ClientFrame): void;
   close(): void;
 }
 
 export interface LinkListener {
+  /** Bytes have arrived, which may be only a part of a frame. */
+  onBytesReceived(): void;
   onFrame(frame: ServerFrame): void;
+  onWritable(): void;
   onClosed(reason: string): void;
 }
 
@@ -26,6 +31,8 @@ const CLOSE_TIMEOUT_MILLIS = 1_000;
 const WINDOW_BYTES = 4 << 20;
 /** The client's own limits bound its unsent data. At Node's default of 10 MB, that data would reset the stream. */
 const MAX_SESSION_MEGABYTES = 1 << 20;
+/** Beyond this, requests wait in their connection, where they can still expire unsent. */
+const MAX_UNSENT_BYTES = 1 << 20;
 const REQUEST_HEADERS = {
   ":method": "POST",
   ":path": "/fenceq.v1.Fenceq/OpenStream",
@@ -33,26 +40,38 @@ const REQUEST_HEADERS = {
   te: "trailers",
 };
 
+export interface Credentials {
+  readonly authorities?: string;
+  readonly tokenFile?: string;
+  /** With `tokenFile`, its latest valid content. */
+  token?: string;
+}
+
 /** Reads the files of `options` at once, so that a wrong path fails when the client is created. */
-export function createLinkOpener(options: ClientOptions, warn: (message: string) => void): LinkOpener {
+export function loadCredentials(options: ClientOptions): Credentials {
   const { tlsCaFile, tokenFile } = options;
   if (options.token !== undefined && tokenFile !== undefined) throw new RangeError("set token or tokenFile, not both");
   const authorities = tlsCaFile === undefined ? undefined : loadAuthorities(tlsCaFile);
   let token = options.token === undefined ? undefined : checkToken(options.token, "token");
   if (tokenFile !== undefined) token = readToken(tokenFile);
+  return { authorities, tokenFile, token };
+}
+
+export function createLinkOpener(credentials: Credentials, warn: (message: string) => void): LinkOpener {
   return (address, listener) => {
     try {
-      if (tokenFile !== undefined) token = readToken(tokenFile);
+      if (credentials.tokenFile !== undefined) credentials.token = readToken(credentials.tokenFile);
     } catch (error) {
       warn(`Using the previous token: ${String(error)}`);
     }
+    const { authorities, token } = credentials;
     const headers = token === undefined ? REQUEST_HEADERS : { ...REQUEST_HEADERS, authorization: `Bearer ${token}` };
     return openLink(address, authorities, headers, listener);
   };
 }
 
-function loadAuthorities(file: string): Buffer {
-  const authorities = readFileSync(file);
+function loadAuthorities(file: string): string {
+  const authorities = readFileSync(file, "utf8");
   try {
     new X509Certificate(authorities);
   } catch (cause) {
@@ -73,7 +92,7 @@ function checkToken(text: string, description: string): string {
 
 function openLink(
   address: string,
-  authorities: Buffer | undefined,
+  authorities: string | undefined,
   headers: OutgoingHttpHeaders,
   listener: LinkListener,
 ): Link {
@@ -125,12 +144,17 @@ function openLink(
   call.on("trailers", (trailers: IncomingHttpHeaders) => (lastHeaders = trailers));
   call.on("data", (chunk: Buffer) => {
     wasAccepted = true;
+    if (!isClosed) listener.onBytesReceived();
     decodeOrFail(() => reader.readFrames(chunk))?.forEach(deliverFrame);
   });
+  call.on("drain", () => isClosed || listener.onWritable());
   call.on("end", handleEnd);
   call.on("close", handleEnd);
 
   return {
+    get needsDrain() {
+      return call.writableLength >= MAX_UNSENT_BYTES;
+    },
     send(frame) {
       if (!isClosed) call.write(encodeMessage(frame));
     },

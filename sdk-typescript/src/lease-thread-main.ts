@@ -17,11 +17,11 @@ class LeaseExtender {
   /** The slots' versions whose extension is in flight, or was refused. */
   private readonly handledVersionsByOffset = new Map<number, number>();
 
-  constructor({ memory, options, clockOriginMillis }: TableRegistration) {
+  constructor({ memory, addresses, credentials, clockOriginMillis }: TableRegistration) {
     // The worker's own connection reports the same failures.
-    const settings = resolveClientOptions({ ...options, onWarning: () => undefined });
+    const settings = resolveClientOptions({ addresses, onWarning: () => undefined });
     this.table = new LeaseTable(memory);
-    this.producer = new Producer(settings, createLinkOpener(options, settings.warn));
+    this.producer = new Producer(settings, createLinkOpener(credentials, settings.warn));
     this.clockOffsetMillis = getClockOriginMillis() - clockOriginMillis;
   }
 

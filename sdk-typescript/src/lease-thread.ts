@@ -1,11 +1,13 @@
 import { Worker as Thread } from "node:worker_threads";
+import type { Credentials } from "./grpc-link.js";
 import type { LeaseTable } from "./lease-table.js";
-import type { ClientOptions } from "./options.js";
+import type { ClientSettings } from "./options.js";
 import { getClockOriginMillis } from "./time.js";
 
 export interface TableRegistration {
   memory: SharedArrayBuffer;
-  options: ClientOptions;
+  addresses: string[];
+  credentials: Credentials;
   clockOriginMillis: number;
 }
 
@@ -22,15 +24,14 @@ let lastTableId = 0;
  * Lets the lease thread, which all workers share, extend the leases in `table` while handlers block the event loop.
  * Returns the function that ends this.
  */
-export function watchLeases(table: LeaseTable, options: ClientOptions, warn: (message: string) => void): () => void {
+export function watchLeases(
+  table: LeaseTable,
+  credentials: Credentials,
+  { addresses, warn }: ClientSettings,
+): () => void {
   thread ??= startThread(warn);
   const tableId = ++lastTableId;
-  const { addresses, tlsCaFile, token, tokenFile } = options;
-  const registration = {
-    memory: table.memory,
-    options: { addresses: [...addresses], tlsCaFile, token, tokenFile },
-    clockOriginMillis: getClockOriginMillis(),
-  };
+  const registration = { memory: table.memory, addresses, credentials, clockOriginMillis: getClockOriginMillis() };
   thread.postMessage({ tableId, registration } satisfies TableMessage);
   return () => thread?.postMessage({ tableId } satisfies TableMessage);
 }

@@ -1,4 +1,5 @@
 import type { Exchange } from "./broker-stream.js";
+import { countDueElements, insertByDeadline } from "./deadline-order.js";
 import type { RequestRouter } from "./request-router.js";
 import { createProblem, type Operation, type Problem, type Request, type Response } from "./protocol.js";
 import { RetryPolicy } from "./retry-policy.js";
@@ -6,6 +7,8 @@ import { getTimeMillis, schedule } from "./time.js";
 
 /** No enqueue waits longer at a broker, so a longer timeout is not sent. */
 const MAX_SENT_TIMEOUT_MILLIS = 3000;
+/** A call yields only to one that is older by more than the longest backoff. */
+const MIN_YIELD_AGE_MILLIS = 3000;
 
 export interface Call {
   readonly operation: Operation;
@@ -20,9 +23,31 @@ export interface Call {
  */
 export type CallCallback = (response: Response, mayBeApplied: boolean) => void;
 
-/** Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline. */
+interface RetryingCall {
+  readonly deadlineMillis: number;
+  /** Present for an enqueue. */
+  readonly queue?: string;
+  hasYielded: boolean;
+  sendRequest(): void;
+}
+
+/** The scheduled retry of a refused enqueue. Another call can take it over. */
+interface Backoff {
+  /** That of `call`. */
+  deadlineMillis: number;
+  call: RetryingCall;
+}
+
+/**
+ * Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline.
+ *
+ * Under overload, an enqueue gives every second of its turns to the oldest refused one of its queue, and takes over
+ * that one's backoff. Old calls thus go first without more tries, and a refusing partition cannot starve the others.
+ */
 export class RetryingCaller {
   private readonly retryPolicy = new RetryPolicy();
+  /** The earliest deadline first. */
+  private readonly backoffsByQueue = new Map<string, Backoff[]>();
 
   constructor(private readonly router: RequestRouter) {}
 
@@ -44,7 +69,7 @@ export class RetryingCaller {
         if (getTimeMillis() + delayMillis < call.deadlineMillis) {
           exchange.deadlineMillis = call.deadlineMillis;
           if (isStreamLost) send();
-          else schedule(delayMillis, send);
+          else this.scheduleRetry(retryingCall, problem, delayMillis);
           return;
         }
       }
@@ -59,7 +84,39 @@ export class RetryingCaller {
       }
       this.router.send(exchange);
     };
-    send();
+    const queue = (request.enqueueTask ?? request.enqueueTasks?.tasks.at(0))?.queue;
+    const retryingCall = { deadlineMillis, queue, hasYielded: false, sendRequest: send };
+    this.sendOrYield(retryingCall);
+  }
+
+  private scheduleRetry(call: RetryingCall, problem: Problem, delayMillis: number): void {
+    const { queue, deadlineMillis } = call;
+    if (queue === undefined || problem.code !== "OVERLOADED") {
+      schedule(delayMillis, () => this.sendOrYield(call));
+      return;
+    }
+    const backoff = { deadlineMillis, call };
+    const backoffs = this.backoffsByQueue.get(queue) ?? [];
+    this.backoffsByQueue.set(queue, backoffs);
+    insertByDeadline(backoffs, backoff);
+    schedule(delayMillis, () => {
+      backoffs.splice(backoffs.lastIndexOf(backoff, countDueElements(backoffs, backoff.deadlineMillis)), 1);
+      if (backoffs.length === 0) this.backoffsByQueue.delete(queue);
+      this.sendOrYield(backoff.call);
+    });
+  }
+
+  private sendOrYield(call: RetryingCall): void {
+    const backoffs = call.queue === undefined || call.hasYielded ? undefined : this.backoffsByQueue.get(call.queue);
+    let sentCall = call;
+    if (backoffs && call.deadlineMillis - backoffs[0].deadlineMillis >= MIN_YIELD_AGE_MILLIS) {
+      const [oldest] = backoffs.splice(0, 1);
+      sentCall = oldest.call;
+      insertByDeadline(backoffs, Object.assign(oldest, { call, deadlineMillis: call.deadlineMillis }));
+      call.hasYielded = true;
+    }
+    sentCall.hasYielded = false;
+    sentCall.sendRequest();
   }
 }
 

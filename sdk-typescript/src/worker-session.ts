@@ -24,12 +24,12 @@ export class WorkerSession {
   readonly retryPolicy = new RetryPolicy();
   readonly leaseTable: LeaseTable;
   readonly warn: (message: string) => void;
+  isStopping = false;
   private readonly streams: WorkerStreams;
   private readonly attemptsByKey = new Map<string, Attempt>();
   private readonly slotQueue: Attempt[] = [];
   private runningCount = 0;
   private reportingCount = 0;
-  private isStopping = false;
   private isTerminated = false;
   private timer?: NodeJS.Timeout;
   private timerMillis = Infinity;

@@ -6,8 +6,10 @@ import type { WorkerSession } from "./worker-session.js";
 import type { WorkerStreams } from "./worker-streams.js";
 
 const HEARTBEAT_MILLIS = 1_000;
-/** A stop lasts until this long after a stream was lost, so that notices of lost hand-outs can arrive. */
+/** A lost stream keeps its slots this long, and the notices of lost hand-outs get this long on the next stream. */
 const RECOVERY_MILLIS = 1_000;
+/** A silent broker may be cut off and hold its shards for 3 s. Only their next owner can send the notices. */
+const TAKEOVER_MILLIS = 6_000;
 
 /**
  * One subscription of a worker, with a share of its slots and a session ID of its own, which it resumes on each new
@@ -36,6 +38,9 @@ export class WorkerStream implements StreamObserver {
   private isBrokerIdentified = false;
   private recoveryEndMillis = -Infinity;
   private lastFrameMillis = 0;
+  /** A stream has ended with unused credits, and no later one has had the time to deliver the notices. */
+  private mayHaveLostPush = false;
+  private noticeDeadlineMillis = -Infinity;
 
   constructor(
     private readonly session: WorkerSession,
@@ -71,6 +76,7 @@ export class WorkerStream implements StreamObserver {
   }
 
   isFinished(): boolean {
+    if (this.mayHaveLostPush) return false;
     return this.isStopping && !this.mayReceivePush() && this.attemptCount === 0 && !this.isRecovering();
   }
 
@@ -81,7 +87,12 @@ export class WorkerStream implements StreamObserver {
     this.session.listener.onConnected();
   }
 
+  onStreamSilent(): void {
+    if (this.unusedCredits > 0) this.postponeNoticeDeadline(TAKEOVER_MILLIS);
+  }
+
   onStreamEnded(): void {
+    this.mayHaveLostPush ||= this.unusedCredits > 0;
     if (this.mayReceivePush()) this.recoveryEndMillis = getTimeMillis() + RECOVERY_MILLIS;
     this.state = "NONE";
     this.creditLimit = 0;
@@ -90,6 +101,7 @@ export class WorkerStream implements StreamObserver {
   }
 
   onFrame(frame: ServerFrame): void {
+    this.mayHaveLostPush &&= this.state === "NONE" || getTimeMillis() < this.noticeDeadlineMillis;
     this.addUnusedCredits(-frame.tasks.length - frame.returnedCredits);
     for (const task of frame.tasks) this.session.acceptPush(this, task);
     for (const notice of frame.leaseNotices) this.session.acceptNotice(this, notice);
@@ -112,6 +124,7 @@ export class WorkerStream implements StreamObserver {
       this.state = "ACTIVE";
       frame.subscription = this.createSubscription();
       this.hasSubscribed = true;
+      this.postponeNoticeDeadline(RECOVERY_MILLIS);
     }
     if (this.state === "ACTIVE" && this.isStopping) {
       this.state = "ENDING";
@@ -123,7 +136,6 @@ export class WorkerStream implements StreamObserver {
     }
     frame.credits = Math.max(0, this.countGrantableCredits());
     this.addUnusedCredits(frame.credits);
-    frame.workerTimeMillis = getTimeMillis();
     const isNeeded =
       frame.requests.length > 0 ||
       frame.credits > 0 ||
@@ -180,6 +192,10 @@ export class WorkerStream implements StreamObserver {
 
   private mayReceivePush(): boolean {
     return this.state === "ACTIVE" || this.state === "ENDING";
+  }
+
+  private postponeNoticeDeadline(delayMillis: number): void {
+    this.noticeDeadlineMillis = Math.max(this.noticeDeadlineMillis, getTimeMillis() + delayMillis);
   }
 
   private isRecovering(): boolean {

@@ -30,14 +30,14 @@ test("messages are reassembled from chunks of any size", () => {
 
 test("every ID of the protocol keeps its value above 2^53", () => {
   // These count up from 1, also across a restore.
-  const counterFields = ["id", "queueId"];
+  const counterPattern = /^id$|queueId$/i;
   const schema = readFileSync("../protocol/src/main/proto/fenceq/v1/fenceq.proto", "utf8");
   const checkedFields = [];
   for (const definition of schema.split(/^message /m).slice(1)) {
     const [type] = definition.split(" ");
     for (const [, label, name] of definition.matchAll(/^ +(\w+ )?(?:uint64|fixed64) (\w+) =/gm)) {
       const field = name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
-      if (counterFields.includes(field)) continue;
+      if (counterPattern.test(field)) continue;
       const expected = label === "repeated " ? ["232399926671179777"] : "232399926671179777";
       const bytes = protocol[type].encode(protocol[type].create({ [field]: expected })).finish();
       assert.doesNotThrow(() => assert.deepEqual(protocol[type].decode(bytes)[field], expected), `${type}.${field}`);
@@ -58,8 +58,30 @@ for (const { status, body, expectedReason } of INVALID_RESPONSES) {
     context.after(() => server.close());
     await once(server.listen(0, "127.0.0.1"), "listening");
     const reason = await new Promise((onClosed) =>
-      createLinkOpener({})(`127.0.0.1:${server.address().port}`, { onFrame: assert.fail, onClosed }),
+      createLinkOpener({})(`127.0.0.1:${server.address().port}`, {
+        onBytesReceived() {},
+        onFrame: assert.fail,
+        onClosed,
+      }),
     );
     assert.match(reason, expectedReason);
   });
 }
+
+test("a link reports a part of a frame, and the end of its backpressure", async (context) => {
+  const server = createServer((request, response) => {
+    request.resume();
+    response.writeHead(200).write(Buffer.from([0, 0]));
+  });
+  context.after(() => server.close());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const listener = { onFrame: assert.fail, onClosed: assert.fail };
+  const link = createLinkOpener({})(`127.0.0.1:${server.address().port}`, listener);
+  context.after(() => link.close());
+  link.send(protocol.ClientFrame.create({ requests: [{ enqueueTask: { payload: Buffer.alloc(2 << 20) } }] }));
+  assert.equal(link.needsDrain, true);
+  await Promise.all(
+    ["onBytesReceived", "onWritable"].map((name) => new Promise((resolve) => (listener[name] = resolve))),
+  );
+  assert.equal(link.needsDrain, false);
+});

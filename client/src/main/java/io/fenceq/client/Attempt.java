@@ -31,6 +31,9 @@ final class Attempt {
     /** After this time without a slot, the task is released to other workers. */
     private static final long MAX_SLOT_WAIT_MILLIS = 1_000;
 
+    /** After this many tries that may have extended the lease without starting the handler, the task is released. */
+    private static final int MAX_CONFIRMATIONS = 3;
+
     final AttemptId id;
     final WorkerStream stream;
 
@@ -51,6 +54,7 @@ final class Attempt {
     private @Nullable LeaseCall currentCall;
 
     private int retryCount;
+    private int confirmationCount;
     private long leaseMillis;
 
     /** The lease lasts at least until this local time. */
@@ -196,12 +200,18 @@ final class Attempt {
     }
 
     private void send(Request.Builder request) {
+        if (state == State.CONFIRMING && confirmationCount == MAX_CONFIRMATIONS) {
+            release();
+            return;
+        }
         currentCall = new LeaseCall(request);
         stream.connection.send(currentCall);
     }
 
     private void handleResponse(LeaseCall call, Response response, boolean isStreamLost) {
         Problem problem = response.getProblem();
+        boolean mayBeApplied = !response.hasProblem() || problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+        if (state == State.CONFIRMING && mayBeApplied) confirmationCount++;
         if (response.getResultCase().getNumber()
                 == call.request.getOperationCase().getNumber()) {
             currentCall = null;

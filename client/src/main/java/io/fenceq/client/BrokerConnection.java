@@ -30,6 +30,9 @@ final class BrokerConnection {
         /** The stream is no longer current: {@link #onFrame} gets none of its later frames. */
         default void onStreamEnded() {}
 
+        /** The current stream is about to be closed, because it is silent. */
+        default void onStreamSilent() {}
+
         default void onFrame(ServerFrame frame) {}
 
         /** The broker refused the stream with a problem that is not retryable. */
@@ -186,10 +189,10 @@ final class BrokerConnection {
             return;
         }
         do {
-            ClientFrame.Builder frame = ClientFrame.newBuilder();
-            batcher.addRequests(frame, stream, nowMillis);
+            ClientFrame.Builder frame = ClientFrame.newBuilder().setWorkerTimeMillis(nowMillis);
+            if (stream.isWritable()) batcher.addRequests(frame, stream, nowMillis);
             if (observer.fillFrame(frame) || frame.getRequestsCount() > 0) stream.send(frame.build(), nowMillis);
-        } while (!batcher.isEmpty());
+        } while (!batcher.isEmpty() && stream.isWritable());
     }
 
     void handleFrame(BrokerStream stream, ServerFrame frame) {
@@ -315,7 +318,9 @@ final class BrokerConnection {
         long nowMillis = environment.getTimeMillis();
         for (BrokerStream stream : List.copyOf(streams)) checkStream(stream, nowMillis);
         for (Exchange exchange : batcher.removeExpired(nowMillis)) {
-            String detail = "no broker was reachable at " + addresses + latestRefusal;
+            String detail = isReady
+                    ? "the connection was busy with earlier requests until the deadline"
+                    : "no broker was reachable at " + addresses + latestRefusal;
             exchange.onResponse(Problems.createResponse(ErrorCode.UNAVAILABLE, detail), false);
         }
         if (isClosed) return;
@@ -367,6 +372,7 @@ final class BrokerConnection {
     }
 
     private void checkStream(BrokerStream stream, long nowMillis) {
+        boolean isLosingRequests = stream.countUnansweredTick(nowMillis);
         stream.expireExchanges(nowMillis);
         boolean isConnecting = (stream == currentStream && !isReady)
                 || stream == nextStream
@@ -376,8 +382,10 @@ final class BrokerConnection {
         boolean hasAlternative = addresses.hasAlternatives() || !stream.address.equals(addresses.getPreferredAddress());
         if (stream.countSilentTick() > maxSilentTicks) {
             silenceBackoffEndMillis = nowMillis + SILENCE_BACKOFF_MILLIS;
+            if (stream == currentStream) observer.onStreamSilent();
             closeStream(stream, "it sent nothing for " + maxSilentTicks * TICK_MILLIS + " ms");
-        } else if (stream == currentStream && hasAlternative && stream.countFailingTick() > MAX_FAILING_TICKS) {
+        } else if (isLosingRequests
+                || (stream == currentStream && hasAlternative && stream.countFailingTick() > MAX_FAILING_TICKS)) {
             closeStream(stream, "it served no request for " + MAX_FAILING_TICKS * TICK_MILLIS + " ms");
             // This broker accepts streams, so a return to it would succeed while it still serves nothing.
             addresses.stopPreferring(stream.address);

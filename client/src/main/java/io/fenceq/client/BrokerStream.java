@@ -18,6 +18,10 @@ final class BrokerStream implements LinkListener<ServerFrame> {
     private final Link<ClientFrame> link;
     private final Map<Long, Exchange> exchangesById = new LinkedHashMap<>();
     private final FramePacer pacer = new FramePacer();
+    private final ResponseTimer responseTimer = new ResponseTimer();
+    private boolean hasReceivedFrame;
+    private boolean hasIncompleteFrame;
+    private boolean hasTaskSinceLastTick;
     private long incarnation;
     private boolean isSlow;
     private int silentTickCount;
@@ -31,9 +35,24 @@ final class BrokerStream implements LinkListener<ServerFrame> {
         this.link = environment.connect(address, this);
     }
 
+    /** A handshake does not show that a broker serves the stream, so bytes count only after the first frame. */
+    @Override
+    public void onBytesReceived() {
+        hasIncompleteFrame = true;
+        if (hasReceivedFrame) silentTickCount = 0;
+    }
+
+    @Override
+    public void onWritable() {
+        connection.scheduleFlush();
+    }
+
     @Override
     public void onFrame(ServerFrame frame) {
         silentTickCount = 0;
+        hasReceivedFrame = true;
+        hasIncompleteFrame = false;
+        hasTaskSinceLastTick |= frame.getTasksCount() > 0;
         if (frame.hasBroker()) incarnation = frame.getBroker().getIncarnation();
         if (frame.hasSlow()) isSlow = frame.getSlow();
         connection.handleFrame(this, frame);
@@ -47,6 +66,10 @@ final class BrokerStream implements LinkListener<ServerFrame> {
     /** A stream without unanswered requests is never delayed, so a serial caller loses nothing. */
     long getSendDelayMillis(long nowMillis) {
         return hasExchanges() ? pacer.getDelayMillis(nowMillis) : 0;
+    }
+
+    boolean isWritable() {
+        return link.isWritable();
     }
 
     void send(ClientFrame frame, long nowMillis) {
@@ -63,11 +86,19 @@ final class BrokerStream implements LinkListener<ServerFrame> {
     }
 
     void deliverResponse(Response response, long nowMillis) {
+        responseTimer.recordResponse(response.getId());
         Exchange exchange = exchangesById.remove(response.getId());
         if (exchange == null) return; // It has timed out.
         if (response.hasEnqueueTask() || response.hasEnqueueTasks())
             pacer.recordEnqueueLatency(nowMillis, nowMillis - exchange.sentMillis);
         finishExchange(exchange, response);
+    }
+
+    /** See {@link ResponseTimer#countTick}. */
+    boolean countUnansweredTick(long nowMillis) {
+        boolean isReceiving = hasIncompleteFrame || hasTaskSinceLastTick;
+        hasTaskSinceLastTick = false;
+        return responseTimer.countTick(exchangesById, isReceiving, nowMillis);
     }
 
     void expireExchanges(long nowMillis) {
@@ -106,7 +137,7 @@ final class BrokerStream implements LinkListener<ServerFrame> {
         return failingTickCount < 0 ? -1 : ++failingTickCount;
     }
 
-    /** Returns the number of ticks since the last frame, including this one. */
+    /** Returns the number of ticks since the last received byte, including this one. */
     int countSilentTick() {
         return ++silentTickCount;
     }

@@ -8,6 +8,9 @@ import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.grpc.netty.shaded.io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
@@ -81,11 +84,24 @@ final class EventLoopEnvironment implements ClientEnvironment {
                 : NettyChannelBuilder.forAddress(broker.getHost(), broker.getPort());
     }
 
+    /** gRPC itself reports only whole messages. */
+    private static Channel createChannel(LinkListener<ServerFrame> listener) {
+        var channel = new NioSocketChannel();
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                listener.onBytesReceived();
+                context.fireChannelRead(bytes);
+            }
+        });
+        return channel;
+    }
+
     private Link<ClientFrame> openLink(String address, LinkListener<ServerFrame> listener) {
         // One channel per stream: BrokerConnection decides when and where to reconnect, not gRPC.
         NettyChannelBuilder builder = security.configureChannel(createChannelBuilder(address))
                 .eventLoopGroup(eventLoop)
-                .channelType(NioSocketChannel.class)
+                .channelFactory(() -> createChannel(listener))
                 .executor(eventLoop)
                 .offloadExecutor(resolverExecutor)
                 .disableServiceConfigLookUp()

@@ -15,6 +15,15 @@ abstract class Exchange {
 
     long sentMillis;
 
+    /** Orders the unsent exchanges with one deadline. */
+    long queueIndex;
+
+    /** The size of the requests in its frame. */
+    int frameBytes;
+
+    /** See {@link ResponseTimer}. */
+    long waitedMillis;
+
     Exchange(Request.Builder request, long deadlineMillis) {
         this.request = request;
         this.deadlineMillis = deadlineMillis;

@@ -34,6 +34,7 @@ public final class FenceqClient implements AutoCloseable {
     private final Producer producer;
     private final CallInbox inbox;
     private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
+    private final Object closeLock = new Object();
     private boolean isClosed;
 
     private FenceqClient(ClientOptions options) {
@@ -187,13 +188,16 @@ public final class FenceqClient implements AutoCloseable {
     @Override
     public void close() {
         BlockingCalls.checkMayBlock();
-        synchronized (this) {
-            if (isClosed) return;
-            isClosed = true;
+        // A concurrent caller, such as a shutdown hook, must not return before the first.
+        synchronized (closeLock) {
+            synchronized (this) {
+                if (isClosed) return;
+                isClosed = true;
+            }
+            workers.stream().map(Worker::shutdown).toList().forEach(CompletableFuture::join);
+            inbox.close(producer::shutdown);
+            producer.whenTerminated().join();
+            if (options.getResources() == null) resources.close();
         }
-        workers.stream().map(Worker::shutdown).toList().forEach(CompletableFuture::join);
-        inbox.close(producer::shutdown);
-        producer.whenTerminated().join();
-        if (options.getResources() == null) resources.close();
     }
 }

@@ -27,6 +27,9 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
     /** How long the broker may take to end the call after this side has closed it. */
     private static final long CLOSE_TIMEOUT_MILLIS = 1_000;
 
+    /** Beyond this, requests wait in their connection, where they can still expire unsent. */
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+
     private final ManagedChannel channel;
     private final ClientCall<ClientFrame, ServerFrame> call;
     private final ClientEnvironment environment;
@@ -36,7 +39,8 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
 
     private GrpcLink(ManagedChannel channel, ClientEnvironment environment, LinkListener<ServerFrame> listener) {
         this.channel = channel;
-        this.call = channel.newCall(FenceqGrpc.getOpenStreamMethod(), CallOptions.DEFAULT);
+        this.call = channel.newCall(
+                FenceqGrpc.getOpenStreamMethod(), CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         this.environment = environment;
         this.listener = listener;
     }
@@ -55,6 +59,16 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
     @Override
     public void send(ClientFrame frame) {
         if (!isClosed) call.sendMessage(frame);
+    }
+
+    @Override
+    public boolean isWritable() {
+        return call.isReady();
+    }
+
+    @Override
+    public void onReady() {
+        if (!isClosed) listener.onWritable();
     }
 
     @Override

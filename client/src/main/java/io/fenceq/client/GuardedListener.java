@@ -28,7 +28,7 @@ record GuardedListener(WorkerListener delegate) implements WorkerListener {
     private static void runCallback(Runnable callback) {
         try {
             callback.run();
-        } catch (RuntimeException cause) {
+        } catch (Throwable cause) {
             logger.warn("The worker's listener threw {}", cause.getClass().getName());
         }
     }

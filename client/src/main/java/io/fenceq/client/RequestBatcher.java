@@ -4,25 +4,30 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.LongSupplier;
 
-/** Holds a connection's unsent requests, and packs them into frames. */
+/** Holds a connection's unsent requests, and packs them into frames, the earliest deadline first. */
 final class RequestBatcher {
     private static final int MAX_REQUEST_BYTES = 4 << 20;
     private static final int MAX_FRAME_BYTES = 1 << 20;
     private static final int MAX_FRAME_REQUESTS = 1_000;
-    private static final long RESPONSE_TIMEOUT_MILLIS = 15_000;
 
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private final PriorityQueue<Exchange> exchanges =
+            new PriorityQueue<>(Comparator.<Exchange>comparingLong(exchange -> exchange.deadlineMillis)
+                    .thenComparingLong(exchange -> exchange.queueIndex));
     private final LongSupplier requestIds;
+    private long addedCount;
 
     RequestBatcher(LongSupplier requestIds) {
         this.requestIds = requestIds;
     }
 
     void add(Exchange exchange) {
+        exchange.queueIndex = addedCount++;
         exchanges.add(exchange);
     }
 
@@ -31,7 +36,9 @@ final class RequestBatcher {
     }
 
     List<Exchange> removeExpired(long nowMillis) {
-        return Exchange.removeExpired(exchanges, nowMillis);
+        List<Exchange> expired = new ArrayList<>();
+        while (!exchanges.isEmpty() && exchanges.element().deadlineMillis <= nowMillis) expired.add(exchanges.remove());
+        return expired;
     }
 
     void clear() {
@@ -40,6 +47,7 @@ final class RequestBatcher {
 
     /** Moves as many requests as fit into {@code frame}, and their exchanges to {@code stream}. */
     void addRequests(ClientFrame.Builder frame, BrokerStream stream, long nowMillis) {
+        List<Exchange> added = new ArrayList<>();
         int frameBytes = 0;
         while (!exchanges.isEmpty() && frame.getRequestsCount() < MAX_FRAME_REQUESTS) {
             Exchange exchange = exchanges.element();
@@ -49,7 +57,7 @@ final class RequestBatcher {
             }
             Request request = exchange.request.setId(requestIds.getAsLong()).build();
             int requestBytes = request.getSerializedSize();
-            if (frameBytes > 0 && frameBytes + requestBytes > MAX_FRAME_BYTES) return;
+            if (frameBytes > 0 && frameBytes + requestBytes > MAX_FRAME_BYTES) break;
             exchanges.remove();
             if (requestBytes > MAX_REQUEST_BYTES) {
                 // The broker would close the stream, and with it the other requests.
@@ -57,14 +65,14 @@ final class RequestBatcher {
                 exchange.onResponse(Problems.createResponse(ErrorCode.PAYLOAD_TOO_LARGE, detail), false);
                 continue;
             }
-            long timeoutMillis = RESPONSE_TIMEOUT_MILLIS
-                    + Math.max(0, request.getLeaseTasks().getWaitMillis());
-            exchange.deadlineMillis = Math.min(exchange.deadlineMillis, nowMillis + timeoutMillis);
+            exchange.waitedMillis = 0;
             exchange.onSent(request);
             exchange.sentMillis = nowMillis;
             stream.addExchange(request.getId(), exchange);
             frame.addRequests(request);
             frameBytes += requestBytes;
+            added.add(exchange);
         }
+        for (Exchange exchange : added) exchange.frameBytes = frameBytes;
     }
 }

@@ -1,5 +1,9 @@
 package io.fenceq.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SortedSetMultimap;
 import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
@@ -8,10 +12,17 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline. */
+/**
+ * Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline.
+ *
+ * <p>Under overload, an enqueue gives every second of its turns to the oldest refused one of its queue, and takes over
+ * that one's backoff. Old calls thus go first without more tries, and a refusing partition cannot starve the others.
+ */
 final class RetryingCaller {
     interface Callback {
         /**
@@ -28,10 +39,18 @@ final class RetryingCaller {
     /** No enqueue waits longer at a broker, so a longer timeout is not sent. */
     private static final long MAX_SENT_TIMEOUT_MILLIS = 3_000;
 
+    /** A call yields only to one that is older by more than the longest backoff. */
+    private static final long MIN_YIELD_AGE_MILLIS = 3_000;
+
     private final ClientEnvironment environment;
     private final RequestRouter router;
     private final RetryPolicy retryPolicy;
     private final EnqueueThrottle<String> throttle = new EnqueueThrottle<>(SENT_PER_ACCEPTED_TASK);
+    private final SortedSetMultimap<String, RetryingCall> refusedCallsByQueue = MultimapBuilder.hashKeys()
+            .treeSetValues(Comparator.<RetryingCall>comparingLong(call -> call.callDeadlineMillis)
+                    .thenComparingLong(call -> call.callIndex))
+            .build();
+    private long callCount;
 
     RetryingCaller(ClientEnvironment environment, RequestRouter router) {
         this.environment = environment;
@@ -43,11 +62,29 @@ final class RetryingCaller {
         new RetryingCall(request, deadlineMillis, callback).send();
     }
 
+    /** A scheduled retry. Another call can take it over. */
+    private final class Backoff implements Runnable {
+        RetryingCall call;
+
+        Backoff(RetryingCall call) {
+            this.call = call;
+        }
+
+        @Override
+        public void run() {
+            if (call.isEnqueue()) refusedCallsByQueue.remove(call.getQueue(), call);
+            call.send();
+        }
+    }
+
     private final class RetryingCall extends Exchange {
+        private final long callIndex = callCount++;
         private final long callDeadlineMillis;
         private final Callback callback;
         private int retryCount;
         private boolean mayBeApplied;
+        private boolean hasYielded;
+        private @Nullable Backoff backoff;
 
         RetryingCall(Request.Builder request, long deadlineMillis, Callback callback) {
             super(request, deadlineMillis);
@@ -55,13 +92,34 @@ final class RetryingCaller {
             this.callback = callback;
         }
 
-        /** The repeat of a try in doubt is not throttled: it is likely to be a cheap duplicate, and ends the doubt. */
         void send() {
+            if (yieldToOldestCall()) return;
+            Response refusal = acquirePermits();
+            if (refusal == null) sendPermitted();
+            else environment.execute(() -> handleProblem(refusal.getProblem(), false));
+        }
+
+        private void sendPermitted() {
+            hasYielded = false;
             long timeoutMillis = Math.max(1, callDeadlineMillis - environment.getTimeMillis());
             if (timeoutMillis < MAX_SENT_TIMEOUT_MILLIS && isEnqueue()) request.setTimeoutMillis((int) timeoutMillis);
-            Response refusal = mayBeApplied ? null : acquirePermits();
-            if (refusal == null) router.send(this);
-            else environment.execute(() -> handleProblem(refusal.getProblem(), false));
+            router.send(this);
+        }
+
+        private boolean yieldToOldestCall() {
+            if (hasYielded || refusedCallsByQueue.isEmpty() || !isEnqueue()) return false;
+            SortedSet<RetryingCall> refusedCalls = refusedCallsByQueue.get(getQueue());
+            if (refusedCalls.isEmpty()) return false;
+            RetryingCall oldest = refusedCalls.first();
+            if (callDeadlineMillis - oldest.callDeadlineMillis < MIN_YIELD_AGE_MILLIS) return false;
+            if (oldest.acquirePermits() != null) return false;
+            refusedCalls.add(this);
+            refusedCalls.remove(oldest);
+            backoff = requireNonNull(oldest.backoff);
+            backoff.call = this;
+            hasYielded = true;
+            oldest.sendPermitted();
+            return true;
         }
 
         @Override
@@ -81,8 +139,9 @@ final class RetryingCaller {
             }
         }
 
+        /** The repeat of a try in doubt is not throttled: it is likely to be a cheap duplicate, and ends the doubt. */
         private @Nullable Response acquirePermits() {
-            return throttle.isActive() && isEnqueue()
+            return !mayBeApplied && throttle.isActive() && isEnqueue()
                     ? throttle.acquirePermits(getQueue(), request, environment.getTimeMillis())
                     : null;
         }
@@ -99,19 +158,21 @@ final class RetryingCaller {
             mayBeApplied |= problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
             // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
             boolean isUnsafe = mayBeApplied && (request.hasRepairTask() || request.hasRepairTasks());
-            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(isStreamLost)) {
+            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(problem, isStreamLost)) {
                 callback.onResult(Response.newBuilder().setProblem(problem).build(), mayBeApplied);
             }
         }
 
-        private boolean scheduleRetry(boolean isStreamLost) {
+        private boolean scheduleRetry(Problem problem, boolean isStreamLost) {
             long delayMillis = isStreamLost ? 0 : retryPolicy.reserveRetryDelayMillis(retryCount++);
             if (environment.getTimeMillis() + delayMillis >= callDeadlineMillis) return false;
             deadlineMillis = callDeadlineMillis;
             if (isStreamLost) {
                 router.send(this);
             } else {
-                environment.schedule(delayMillis, this::send);
+                backoff = new Backoff(this);
+                environment.schedule(delayMillis, backoff);
+                if (problem.getCode() == ErrorCode.OVERLOADED && isEnqueue()) refusedCallsByQueue.put(getQueue(), this);
             }
             return true;
         }

@@ -23,8 +23,11 @@ final class WorkerStream implements BrokerConnection.Observer {
 
     private static final long HEARTBEAT_MILLIS = 1_000;
 
-    /** A stop lasts until this long after a stream was lost, so that notices of lost hand-outs can arrive. */
+    /** A lost stream keeps its slots this long, and the notices of lost hand-outs get this long on the next stream. */
     private static final long RECOVERY_MILLIS = 1_000;
+
+    /** A silent broker may be cut off and hold its shards for 3 s. Only their next owner can send the notices. */
+    private static final long TAKEOVER_MILLIS = 6_000;
 
     final BrokerConnection connection;
     final long sessionId;
@@ -56,6 +59,11 @@ final class WorkerStream implements BrokerConnection.Observer {
     private boolean isStopping;
     private long recoveryEndMillis = Long.MIN_VALUE;
     private long lastFrameMillis;
+
+    /** A stream has ended with unused credits, and no later one has had the time to deliver the notices. */
+    private boolean mayHaveLostPush;
+
+    private long noticeDeadlineMillis = Long.MIN_VALUE;
 
     WorkerStream(WorkerSession session, WorkerStreams streams) {
         this.session = session;
@@ -104,7 +112,7 @@ final class WorkerStream implements BrokerConnection.Observer {
     }
 
     boolean isFinished() {
-        return isStopping && !mayReceivePush() && attemptCount == 0 && !isRecovering();
+        return isStopping && !mayReceivePush() && attemptCount == 0 && !isRecovering() && !mayHaveLostPush;
     }
 
     @Override
@@ -116,7 +124,13 @@ final class WorkerStream implements BrokerConnection.Observer {
     }
 
     @Override
+    public void onStreamSilent() {
+        if (unusedCredits > 0) postponeNoticeDeadline(TAKEOVER_MILLIS);
+    }
+
+    @Override
     public void onStreamEnded() {
+        mayHaveLostPush |= unusedCredits > 0;
         if (mayReceivePush()) recoveryEndMillis = session.environment.getTimeMillis() + RECOVERY_MILLIS;
         state = State.NONE;
         creditLimit = 0;
@@ -126,6 +140,8 @@ final class WorkerStream implements BrokerConnection.Observer {
 
     @Override
     public void onFrame(ServerFrame frame) {
+        if (mayHaveLostPush && state != State.NONE && session.environment.getTimeMillis() >= noticeDeadlineMillis)
+            mayHaveLostPush = false;
         addUnusedCredits(-frame.getTasksCount() - frame.getReturnedCredits());
         for (int index = 0; index < frame.getTasksCount(); index++) session.acceptPush(this, frame.getTasks(index));
         for (int index = 0; index < frame.getLeaseNoticesCount(); index++)
@@ -151,6 +167,7 @@ final class WorkerStream implements BrokerConnection.Observer {
             state = State.ACTIVE;
             frame.setSubscription(createSubscription());
             hasSubscribed = true;
+            postponeNoticeDeadline(RECOVERY_MILLIS);
         }
         if (state == State.ACTIVE && isStopping) {
             state = State.ENDING;
@@ -164,7 +181,7 @@ final class WorkerStream implements BrokerConnection.Observer {
         int credits = Math.max(0, countGrantableCredits());
         addUnusedCredits(credits);
         long nowMillis = session.environment.getTimeMillis();
-        frame.setCredits(credits).setWorkerTimeMillis(nowMillis);
+        frame.setCredits(credits);
         boolean isNeeded = frame.getRequestsCount() > 0
                 || credits > 0
                 || frame.hasMaxCredits()
@@ -216,6 +233,10 @@ final class WorkerStream implements BrokerConnection.Observer {
 
     private boolean mayReceivePush() {
         return state == State.ACTIVE || state == State.ENDING;
+    }
+
+    private void postponeNoticeDeadline(long delayMillis) {
+        noticeDeadlineMillis = Math.max(noticeDeadlineMillis, session.environment.getTimeMillis() + delayMillis);
     }
 
     private boolean isRecovering() {

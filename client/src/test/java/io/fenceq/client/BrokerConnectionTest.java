@@ -122,7 +122,10 @@ class BrokerConnectionTest {
             environment.advance(100);
         }
         assertTrue(firstStream.isClosed);
-        environment.advance(MAX_RETURN_MILLIS);
+        for (int elapsedMillis = 0; elapsedMillis < MAX_RETURN_MILLIS; elapsedMillis += 100) {
+            environment.getStream().takeRequests().forEach(environment.getStream()::accept);
+            environment.advance(100);
+        }
         assertEquals(2, environment.streams.size());
     }
 

@@ -7,15 +7,23 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.net.HostAndPort;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.ServerFrame;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +72,69 @@ class FenceqClientTest {
 
             assertTrue(results.stream().allMatch(result -> result.getNow(null) != null));
             assertThrows(IllegalStateException.class, () -> client.getQueue("q"));
+        }
+    }
+
+    @Test
+    void concurrentCloseAlsoWaitsForPendingCalls() throws Exception {
+        var client = FenceqClient.connect(
+                ClientOptions.of(List.of(createStoppedAddress())).withCallTimeout(Duration.ofSeconds(1)));
+        var result = client.enqueueTaskAsync("q", TaskRequest.of("task", ""));
+        Callable<Boolean> closeClient = () -> {
+            client.close();
+            return result.isDone();
+        };
+        var concurrentClose = new FutureTask<>(closeClient);
+        new Thread(concurrentClose).start();
+
+        assertTrue(closeClient.call());
+        assertTrue(concurrentClose.get());
+    }
+
+    @Test
+    void linkReportsBytesBeforeFrameAndWritabilityAfterLargeFrame() throws Exception {
+        var events = new LinkedBlockingQueue<String>();
+        try (var broker = new LoopbackBroker();
+                var resources = ClientResources.create(1)) {
+            var environment = resources.createEnvironment(
+                    ClientOptions.of(List.of(broker.getAddress())).getSecurity());
+            var link = new CompletableFuture<Link<ClientFrame>>();
+            var listener = new LinkListener<ServerFrame>() {
+                private boolean hasReceivedBytes;
+                private boolean hasSentFrame;
+
+                @Override
+                public void onBytesReceived() {
+                    hasReceivedBytes = true;
+                }
+
+                @Override
+                public void onFrame(ServerFrame frame) {
+                    if (hasSentFrame) return;
+                    hasSentFrame = true;
+                    var task = TaskRequest.of("large", new byte[2 << 20]).toProto("q");
+                    link.join()
+                            .send(ClientFrame.newBuilder()
+                                    .addRequests(Request.newBuilder().setEnqueueTask(task))
+                                    .build());
+                    events.add("hasReceivedBytes=" + hasReceivedBytes + " isWritable="
+                            + link.join().isWritable());
+                }
+
+                @Override
+                public void onWritable() {
+                    if (hasSentFrame && link.join().isWritable()) events.add("writable");
+                }
+
+                @Override
+                public void onClosed() {
+                    events.add("closed");
+                }
+            };
+            environment.execute(() -> link.complete(environment.connect(broker.getAddress(), listener)));
+
+            assertEquals("hasReceivedBytes=true isWritable=false", events.take());
+            assertEquals("writable", events.take());
         }
     }
 

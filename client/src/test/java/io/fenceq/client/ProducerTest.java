@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
@@ -457,6 +458,81 @@ class ProducerTest {
             environment.advance(100);
         }
         assertTrue(first.isClosed);
+    }
+
+    @Test
+    void leavesBrokerThatSendsHeartbeatsButAnswersNoRequest() {
+        enqueue("q", "charge", "k");
+        ScriptedStream first = getStream();
+        environment.advance(5_000);
+        assertFalse(first.isClosed);
+        environment.advance(500);
+
+        assertTrue(first.isClosed);
+        takeEnqueue("charge");
+    }
+
+    @Test
+    void setsTimeOfSendingInEachFrame() {
+        for (String key : List.of("a", "b")) {
+            environment.advance(100);
+            enqueue("q", key, key);
+        }
+
+        assertEquals(List.of(100L, 200L), getStream().frames.stream().map(ClientFrame::getWorkerTimeMillis).toList());
+    }
+
+    @Test
+    void sendsNoSecondCopyWhileEarlierRequestsAreAnswered() {
+        for (int index = 0; index < 25; index++) enqueue("q", "task", "key-" + index);
+        ScriptedStream stream = getStream();
+        for (Request request : stream.takeRequests()) {
+            environment.advance(1_000);
+            stream.accept(request);
+        }
+
+        assertEquals(List.of(), stream.takeRequests());
+    }
+
+    @Test
+    void holdsRequestsWhileLinkIsNotWritableAndThenSendsTheOldestFirst() {
+        enqueue("q", "old", "old");
+        Request old = takeEnqueue("old");
+        getStream().setWritable(false);
+        environment.advance(100);
+        enqueue("q", "new", "new");
+        getStream().refuse(old, ErrorCode.UNAVAILABLE);
+        environment.advance(100);
+        assertEquals(List.of(), getStream().takeRequests());
+
+        getStream().setWritable(true);
+        assertEquals(
+                List.of("old", "new"),
+                getStream().takeRequests().stream()
+                        .map(request -> request.getEnqueueTask().getTaskKey())
+                        .toList());
+    }
+
+    @Test
+    void confirmsOldestEnqueuesBeforeTheirTimeoutAfterOutage() {
+        List<CompletableFuture<EnqueueTaskResponse>> results = new ArrayList<>();
+        // In each 100 ms the load is 14 tasks. The capacity is 0 for 18 s, and then 21.
+        for (int step = 0; step < 900; step++) {
+            int capacity = step < 180 ? 0 : 21;
+            for (int count = 0; count < 14; count++)
+                results.add(enqueue("q", "t" + results.size(), "k" + results.size()));
+            environment.advance(100);
+            for (Request request : getStream().takeRequests()) {
+                if (capacity-- > 0) getStream().accept(request);
+                else getStream().refuse(request, ErrorCode.OVERLOADED);
+            }
+        }
+
+        assertEquals(
+                0,
+                results.stream()
+                        .filter(result -> !result.isDone() || result.isCompletedExceptionally())
+                        .count());
     }
 
     @Test

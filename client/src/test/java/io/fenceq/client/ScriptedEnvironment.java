@@ -90,7 +90,8 @@ final class ScriptedEnvironment implements ClientEnvironment {
         boolean isClosed;
         boolean isSilent;
 
-        private final LinkListener<ServerFrame> listener;
+        final LinkListener<ServerFrame> listener;
+        private boolean isWritable = true;
         private final List<Request> requests = new ArrayList<>();
 
         ScriptedStream(String address, LinkListener<ServerFrame> listener) {
@@ -108,6 +109,16 @@ final class ScriptedEnvironment implements ClientEnvironment {
         @Override
         public void close() {
             isClosed = true;
+        }
+
+        @Override
+        public boolean isWritable() {
+            return isWritable;
+        }
+
+        void setWritable(boolean isWritable) {
+            this.isWritable = isWritable;
+            listener.onWritable();
         }
 
         private void sendHeartbeats() {

@@ -103,7 +103,7 @@ class WorkerSessionTest {
 
             @Override
             public void onTrySent(AttemptId id, Request request) {
-                throw new IllegalStateException();
+                throw new AssertionError();
             }
         };
         var options = WorkerOptions.getDefaults().withConcurrency(1).withListener(listener);
@@ -325,6 +325,65 @@ class WorkerSessionTest {
         assertTrue(release.hasReleaseTask());
         assertEquals(0, getStream().countCredits());
         assertTrue(session.whenTerminated().isDone());
+    }
+
+    @Test
+    void shutdownInOutageAwaitsNextStreamAndItsNotices() {
+        environment.isRefusingConnections = true;
+        getStream().disconnect();
+        session.shutdown();
+        environment.advance(10_000);
+        environment.isRefusingConnections = false;
+        while (getStream().isClosed && !session.whenTerminated().isDone()) environment.advance(10);
+
+        assertShutdownReleasesNoticeAfter(500);
+    }
+
+    @Test
+    void shutdownAfterSilentStreamAwaitsNoticesOfNextOwner() {
+        getStream().isSilent = true;
+        environment.advance(1_000);
+        session.shutdown();
+
+        assertShutdownReleasesNoticeAfter(4_000);
+    }
+
+    private void assertShutdownReleasesNoticeAfter(long delayMillis) {
+        getStream().deliver(ServerFrame.newBuilder().setUnsubscribed(true));
+        environment.advance(delayMillis);
+        sendNotice(1);
+        Request release = getStream().takeRequest();
+        getStream().accept(release);
+        environment.advance(3_000);
+
+        assertTrue(release.hasReleaseTask());
+        assertTrue(session.whenTerminated().isDone());
+    }
+
+    @Test
+    void keepsStreamAndClaimWhileBytesOfLargeFrameArrive() {
+        sendNotice(1);
+        ScriptedStream stream = getStream();
+        stream.isSilent = true;
+        for (int count = 0; count < 100; count++) {
+            stream.listener.onBytesReceived();
+            environment.advance(300);
+        }
+
+        assertFalse(stream.isClosed);
+        assertTrue(stream.takeRequest().hasExtendLease());
+    }
+
+    @Test
+    void releasesTaskWhoseClaimsNeverReturn() {
+        sendNotice(1);
+        for (int count = 0; count < 3; count++) {
+            assertTrue(getStream().takeRequest().getExtendLease().getReturnTask());
+            getStream().disconnect();
+            environment.advance(500);
+        }
+
+        assertTrue(getStream().takeRequest().hasReleaseTask());
     }
 
     @Test

@@ -1,0 +1,165 @@
+// Producers and workers on links that are slow, lose requests or fail, in simulated time.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { resolveClientOptions, resolveWorkerOptions } from "../dist/options.js";
+import { Producer } from "../dist/producer.js";
+import { createProblem } from "../dist/protocol.js";
+import { WorkerSession } from "../dist/worker-session.js";
+import { createManualClock, ScriptedBrokers } from "./scripted-brokers.js";
+
+const SETTINGS = resolveClientOptions({ addresses: ["a:1", "b:1"], onWarning() {} });
+const NOTICE_FRAME = { leaseNotices: [{ queue: "q", taskId: "1", attempt: 1, receipt: "r1" }] };
+
+function createProducer(context) {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const producer = new Producer(SETTINGS, brokers.openLink);
+  return { brokers, enqueueTask: (taskKey) => producer.enqueueTask("q", { taskKey, payload: "" }) };
+}
+
+async function startWorker(context) {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const listener = { onConnected() {}, onTerminated: context.mock.fn() };
+  const settings = { ...SETTINGS, addresses: ["a:1"] };
+  const session = new WorkerSession(settings, brokers.openLink, ["q"], resolveWorkerOptions({}), () => {}, listener);
+  const isTerminated = () => listener.onTerminated.mock.callCount() > 0;
+  return { brokers, session, isTerminated, stream: await brokers.advanceTime(200) };
+}
+
+async function waitForStream(brokers) {
+  for (let count = 0; count < 300 && brokers.streams.at(-1).isClosed; count++) await brokers.advanceTime(10);
+  assert.ok(!brokers.streams.at(-1).isClosed, "no stream was opened");
+  return brokers.streams.at(-1);
+}
+
+test("a broker that sends heartbeats but answers no request is left after 5 s", async (context) => {
+  const { brokers, enqueueTask } = createProducer(context);
+  void enqueueTask("charge");
+  const first = await brokers.advanceTime(5_000);
+  const second = await brokers.advanceTime(500);
+  assert.deepEqual([first.isClosed, second.requests.length, brokers.streams.length], [true, 1, 2]);
+});
+
+test("each frame of a producer has the time of its sending", async (context) => {
+  const { brokers, enqueueTask } = createProducer(context);
+  for (const taskKey of ["charge", "refund"]) {
+    await brokers.advanceTime(100);
+    void enqueueTask(taskKey);
+  }
+  const { frames } = await brokers.advanceTime();
+  assert.equal(frames.map((frame) => frame.workerTimeMillis).join(), "100,200");
+});
+
+test("no second copy is sent while earlier requests are answered", async (context) => {
+  const { brokers, enqueueTask } = createProducer(context);
+  for (let index = 0; index < 25; index++) void enqueueTask(`task-${index}`);
+  const stream = await brokers.advanceTime();
+  for (const request of stream.requests.splice(0)) {
+    await brokers.advanceTime(1_000);
+    stream.respond(request, { enqueueTask: {} });
+  }
+  assert.deepEqual(stream.requests, []);
+});
+
+test("requests wait while the link is not writable, and the oldest is then sent first", async (context) => {
+  const { brokers, enqueueTask } = createProducer(context);
+  void enqueueTask("old");
+  const stream = await brokers.advanceTime(100);
+  stream.needsDrain = true;
+  void enqueueTask("new");
+  stream.respond(stream.requests.pop(), { problem: createProblem("UNAVAILABLE", "") });
+  await brokers.advanceTime(100);
+  assert.deepEqual(stream.requests, []);
+
+  stream.needsDrain = false;
+  stream.listener.onWritable();
+  await brokers.advanceTime();
+  assert.equal(stream.requests.map((request) => request.enqueueTask.taskKey).join(), "old,new");
+});
+
+test("the oldest enqueues are confirmed before their timeout after an outage", async (context) => {
+  const { brokers, enqueueTask } = createProducer(context);
+  let randomState = 1;
+  const { random } = Math;
+  Math.random = () => (randomState = (randomState * 48_271) % 0x7fffffff) / 0x7fffffff;
+  context.after(() => (Math.random = random));
+  const counts = { confirmed: 0, failed: 0 };
+  // In each 100 ms the load is 14 tasks. The capacity is 0 for 18 s, and then 21.
+  for (let step = 0; step < 900; step++) {
+    for (let count = 0; count < 14; count++) {
+      enqueueTask(`${step}/${count}`).then(
+        () => counts.confirmed++,
+        () => counts.failed++,
+      );
+    }
+    const stream = await brokers.advanceTime(100);
+    const responses = stream.requests
+      .splice(0)
+      .map(({ id }, index) =>
+        step >= 180 && index < 21 ? { id, enqueueTask: {} } : { id, problem: createProblem("OVERLOADED", "") },
+      );
+    stream.deliver({ responses });
+  }
+  await brokers.advanceTime();
+  assert.deepEqual(counts, { confirmed: 900 * 14, failed: 0 });
+});
+
+test("a worker keeps its stream and its claim while the bytes of a large frame arrive", async (context) => {
+  const { brokers, stream } = await startWorker(context);
+  stream.deliver(NOTICE_FRAME);
+  stream.isSilent = true;
+  for (let count = 0; count < 100; count++) {
+    stream.listener.onBytesReceived();
+    await brokers.advanceTime(300);
+  }
+  assert.deepEqual([stream.isClosed, stream.requests.length], [false, 1]);
+});
+
+test("a task whose claims never return is released", async (context) => {
+  let { brokers, stream } = await startWorker(context);
+  stream.deliver(NOTICE_FRAME);
+  for (let count = 0; count < 3; count++) {
+    await brokers.advanceTime();
+    assert.ok(stream.requests[0].extendLease.returnTask);
+    stream.disconnect();
+    stream = await waitForStream(brokers);
+  }
+  assert.ok(stream.requests[0].releaseTask);
+});
+
+for (const { outageMillis, noticeDelayMillis } of [
+  { outageMillis: 10_000, noticeDelayMillis: 500 },
+  { outageMillis: 1_000, noticeDelayMillis: 4_000 },
+]) {
+  test(`a shutdown in an outage of ${outageMillis} ms releases the task of a lost push`, async (context) => {
+    const { brokers, session, isTerminated, stream } = await startWorker(context);
+    stream.isSilent = brokers.isRefusingConnections = true;
+    session.shutdown();
+    await brokers.advanceTime(outageMillis);
+    brokers.isRefusingConnections = false;
+    const next = await waitForStream(brokers);
+    next.deliver({ unsubscribed: true });
+    await brokers.advanceTime(noticeDelayMillis);
+    next.deliver(NOTICE_FRAME);
+    await brokers.advanceTime();
+    assert.ok(next.requests[0].releaseTask);
+
+    next.respond(next.requests[0], { releaseTask: {} });
+    await brokers.advanceTime(3_000);
+    assert.ok(isTerminated());
+  });
+}
+
+test("a shutdown releases the tasks whose handlers wait for a blocked event loop", async (context) => {
+  const clock = createManualClock(context);
+  const brokers = new ScriptedBrokers(clock);
+  const handler = context.mock.fn(() => clock.advanceTime(20));
+  const listener = { onConnected() {}, onTerminated() {} };
+  const session = new WorkerSession(SETTINGS, brokers.openLink, ["q"], resolveWorkerOptions({}), handler, listener);
+  const stream = await brokers.advanceTime();
+  stream.deliver({
+    tasks: ["1", "2", "3"].map((taskId) => ({ taskId, leaseMillis: 9_000, workerDeadlineMillis: 9_000 })),
+  });
+  session.shutdown();
+  await brokers.advanceTime(500);
+  assert.deepEqual([handler.mock.callCount(), stream.requests.filter((request) => request.releaseTask).length], [1, 2]);
+});

@@ -1,4 +1,5 @@
 import type { FenceqClient } from "./client.js";
+import { convertArguments } from "./errors.js";
 import type { KeyHistoryEntry } from "./protocol.js";
 import type { DeepPartial, OrderingKey, Queue, QueueSettings, RepairAction, RepairResult } from "./protocol.js";
 import type { RateLimit, RepairTasksRequest, SuccessorAction, TaskPayload, TaskState, TaskStatus } from "./protocol.js";
@@ -64,7 +65,8 @@ export class FenceqAdmin {
   }
 
   /** Reads an unfinished or dead-lettered task's payload. It needs the action read-payload, and is audited. */
-  getTaskPayload({ queue, taskKey, orderingKey }: TaskStatus, reason: string): Promise<TaskPayload> {
+  async getTaskPayload(task: TaskStatus, reason: string): Promise<TaskPayload> {
+    const { queue, taskKey, orderingKey } = identifyTask(task);
     return this.#client.call("getTaskPayload", { queue, taskKey, orderingKey, reason });
   }
 
@@ -88,7 +90,12 @@ export class FenceqAdmin {
     orderingKey: string,
     period: { from?: Date; to?: Date } = {},
   ): AsyncGenerator<KeyHistoryEntry> {
-    const query = { queue, orderingKey, fromTime: period.from?.getTime(), toTime: period.to?.getTime() };
+    const query = convertArguments(() => ({
+      queue,
+      orderingKey,
+      fromTime: period.from?.getTime(),
+      toTime: period.to?.getTime(),
+    }));
     const pages = readPages((pageToken) => this.#client.call("listKeyHistory", { ...query, pageToken }));
     for await (const page of pages) yield* page.entries;
   }
@@ -119,7 +126,9 @@ export class FenceqAdmin {
 
   /** Changes when a scheduled task joins its key's order. */
   async rescheduleTask(task: TaskStatus, scheduleAt: Date, reason: string): Promise<TaskStatus> {
-    return this.#repairTask(task, "RESCHEDULE", reason, { scheduleAt: toEpochMillis("scheduleAt", scheduleAt) });
+    return this.#repairTask(task, "RESCHEDULE", reason, {
+      scheduleAt: convertArguments(() => toEpochMillis("scheduleAt", scheduleAt)),
+    });
   }
 
   /** Appends a scheduled task to its key's order at once. */
@@ -136,11 +145,16 @@ export class FenceqAdmin {
     for await (const page of pages) for (const result of page.results) onResult(result);
   }
 
-  #repairTask(task: TaskStatus, action: RepairAction, reason: string, fields?: Partial<RepairTaskRequest>) {
-    const { queue, taskKey, orderingKey, taskId: expectedTaskId, state: expectedState } = task;
-    const request = { queue, taskKey, orderingKey, action, reason, expectedTaskId, expectedState, ...fields };
-    return this.#client.call("repairTask", request);
+  async #repairTask(task: TaskStatus, action: RepairAction, reason: string, fields?: Partial<RepairTaskRequest>) {
+    return this.#client.call("repairTask", { ...identifyTask(task), action, reason, ...fields });
   }
+}
+
+function identifyTask(task: TaskStatus) {
+  return convertArguments(() => {
+    const { queue, taskKey, orderingKey, taskId, state } = task;
+    return { queue, taskKey, orderingKey, expectedTaskId: taskId, expectedState: state };
+  });
 }
 
 async function* readPages<Page extends { nextPageToken: string }>(

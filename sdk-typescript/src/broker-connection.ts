@@ -140,7 +140,9 @@ export class BrokerConnection {
     const isAccepted = !frame.goAway && !frame.problem;
     if (frame.broker) this.preferredBroker.recordIdentity(stream.address, frame.broker);
     if (stream === this.preferredStream) {
-      const isBetter = this.isUsingSlowBroker() || (this.isUsingFallback() && this.preferredBroker.isReachedBy(stream));
+      const isBetter =
+        (this.isUsingSlowBroker() && this.addresses.all.includes(stream.address)) ||
+        (this.isUsingFallback() && this.preferredBroker.isReachedBy(stream));
       // A slow broker is reachable, so the next try needs no backoff.
       if (stream.isSlow) this.preferredBroker.recordSuccess();
       if (!isAccepted || !isBetter || stream.isSlow) {

@@ -3,7 +3,7 @@ import { findUnblockedPositions, isSendable, selectCalls } from "./enqueue-batch
 import { createCallError, OrderingKeySuspendedError, type FenceqError } from "./errors.js";
 import { OrderingGroups } from "./ordering-groups.js";
 import { createProblem } from "./protocol.js";
-import type { EnqueueTaskResponse, Problem, Response, TaskStatus } from "./protocol.js";
+import type { EnqueueTaskResponse, Problem, Response } from "./protocol.js";
 import type { CallCallback, RetryingCaller } from "./retrying-caller.js";
 import { TaskPosition, type PendingEnqueue } from "./task-position.js";
 import { digestContent } from "./task-request.js";
@@ -33,7 +33,7 @@ export class KeySequencer {
   private readonly positionsByKey = new Map<string, TaskPosition[]>();
   private readonly positionsByTask = new Map<string, TaskPosition>();
   /** The tasks that a lookup has found. They outlast the suspension, until the failed call is repeated. */
-  private readonly committedMarkersByTask = new Map<string, { contentDigest?: string; status: TaskStatus }>();
+  private readonly committedMarkersByTask = new Map<string, { contentDigest?: string; firstCallIndex: number }>();
   private markerCount = 0;
   private changedKeys = new Set<string>();
   private areAllKeysSuspended = false;
@@ -51,16 +51,19 @@ export class KeySequencer {
       return;
     }
     enqueue.callIndex = ++this.lastCallIndex;
-    if (this.committedMarkersByTask.size > 0 && this.answerFromLookup(enqueue)) return;
     const positions = this.positionsByKey.get(key) ?? [];
     this.positionsByKey.set(key, positions);
     const previous = positions.at(-1);
     let position = this.positionsByTask.get(enqueue.taskId);
-    // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
-    const awaitsPrevious = !position && previous?.queue === enqueue.task.queue && previous.calls.length > 0;
+    let awaitsPrevious = false;
     if (!position) {
-      position = new TaskPosition(enqueue);
-      positions.push(position);
+      const firstCallIndex = this.takeFirstCallIndex(enqueue);
+      const index = positions.findLastIndex((other) => other.firstCallIndex <= firstCallIndex) + 1;
+      // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
+      awaitsPrevious =
+        index === positions.length && previous?.queue === enqueue.task.queue && previous.calls.length > 0;
+      position = new TaskPosition(enqueue, firstCallIndex);
+      positions.splice(index, 0, position);
       this.positionsByTask.set(position.taskId, position);
     } else if (position.isMarker()) {
       this.markerCount--;
@@ -91,13 +94,14 @@ export class KeySequencer {
     this.areAllKeysSuspended = false;
   }
 
-  /** A repeat of a committed task must not queue behind later calls, one of which may have failed. */
-  private answerFromLookup(enqueue: PendingEnqueue): boolean {
-    const committed = this.committedMarkersByTask.get(enqueue.taskId);
-    this.committedMarkersByTask.delete(enqueue.taskId);
-    if (!committed || digestContent(enqueue.task) !== committed.contentDigest) return false;
-    confirmDuplicate(enqueue, committed.status);
-    return true;
+  /**
+   * The repeat of a task that a lookup has found returns to its position, instead of queueing behind later calls that
+   * may have failed. It is sent like any other, because the cluster may no longer have the task.
+   */
+  private takeFirstCallIndex({ taskId, task, callIndex }: PendingEnqueue): number {
+    const committed = this.committedMarkersByTask.get(taskId);
+    this.committedMarkersByTask.delete(taskId);
+    return committed && digestContent(task) === committed.contentDigest ? committed.firstCallIndex : callIndex;
   }
 
   private removeMarkers(key: string, isResumed: (marker: TaskPosition) => boolean): void {
@@ -224,15 +228,18 @@ export class KeySequencer {
         marker.isLookupPending = false;
         marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
         const isUnchanged = marker.isMarker() && marker.contentDigest === contentDigest && !marker.requiresResume;
-        if (response.getTask && isUnchanged) this.recordCommittedTask(marker, response.getTask);
+        if (response.getTask && isUnchanged) this.recordCommittedTask(marker);
         this.scheduleScan(orderingKey);
       },
     );
   }
 
-  private recordCommittedTask(marker: TaskPosition, status: TaskStatus): void {
+  private recordCommittedTask(marker: TaskPosition): void {
     this.removeMarker(marker);
-    this.committedMarkersByTask.set(marker.taskId, { contentDigest: marker.contentDigest, status });
+    this.committedMarkersByTask.set(marker.taskId, {
+      contentDigest: marker.contentDigest,
+      firstCallIndex: marker.firstCallIndex,
+    });
     const [oldestTaskId] = this.committedMarkersByTask.keys();
     if (this.committedMarkersByTask.size > MAX_COMMITTED_MARKERS) this.committedMarkersByTask.delete(oldestTaskId);
   }
@@ -365,7 +372,7 @@ export class KeySequencer {
   }
 }
 
-function confirmDuplicate(call: PendingEnqueue, { taskId, partition, state }: TaskStatus | EnqueueTaskResponse): void {
+function confirmDuplicate(call: PendingEnqueue, { taskId, partition, state }: EnqueueTaskResponse): void {
   call.atomicBatch?.splice(call.atomicBatch.indexOf(call), 1);
   call.state = "FINISHED";
   call.succeed({ taskId, partition, state, duplicate: true, original: undefined });

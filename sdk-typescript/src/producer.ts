@@ -73,26 +73,20 @@ export class Producer {
 
   call(operation: Operation, fields: object): Promise<Response> {
     return new Promise((resolve, reject) => {
-      // The round trip copies the request, and throws for a value that would otherwise fail its whole frame.
-      const bytes = convertArguments(() => Request.encode(Request.create({ [operation]: fields })).finish());
-      const request = convertArguments(() => {
-        const copy = Request.decode(bytes);
-        if (copy[operation] === undefined) throw new RangeError(`unknown operation, or no request: ${operation}`);
-        return copy;
-      });
+      const { request, byteCount } = convertArguments(() => copyRequest(operation, fields));
       const queueChange = request.createQueue ?? request.updateQueue ?? request.deleteQueue;
       const change = queueChange ?? request.updateOrderingKey ?? request.setRateLimit ?? request.deleteRateLimit;
       if (change) change.requestId ||= randomUUID();
-      const refusal = this.reserveBuffer(bytes.length);
+      const refusal = this.reserveBuffer(byteCount);
       const callback: CallCallback = (response, mayBeApplied) => {
         const queue = response.createQueue ?? response.getQueue;
         if (queue) this.sequencer.groups.recordQueue(queue);
         const isReadOnly = /^(get|list|search)/.test(operation);
         if (response.problem) reject(createCallError(response.problem, mayBeApplied && !isReadOnly));
         else resolve(response);
-        this.releaseBuffer(bytes.length);
+        this.releaseBuffer(byteCount);
       };
-      const call = { operation, request, byteCount: bytes.length, deadlineMillis: this.computeDeadlineMillis() };
+      const call = { operation, request, byteCount, deadlineMillis: this.computeDeadlineMillis() };
       if (refusal) callback({ id: 0, problem: refusal }, false);
       else this.caller.call(call, callback);
     });
@@ -155,5 +149,23 @@ export class Producer {
     if (!this.onTerminated || this.pendingCallCount > 0) return;
     this.router.close();
     this.onTerminated();
+  }
+}
+
+/** The round trip throws for a value that would otherwise fail its whole frame. */
+function copyRequest(operation: Operation, fields: object): { request: Request; byteCount: number } {
+  const message = Request.create({ [operation]: fields });
+  if (message[operation] === undefined) throw new RangeError(`unknown operation, or no request: ${operation}`);
+  checkNestedFieldNames(fields, message[operation]);
+  const bytes = Request.encode(message).finish();
+  return { request: Request.decode(bytes), byteCount: bytes.length };
+}
+
+/** `message` was created from `fields`. It has a property for each known field, and shares the scalars and bytes. */
+function checkNestedFieldNames(fields: unknown, message: unknown): void {
+  if (fields === message || !fields || !message || typeof message !== "object") return;
+  for (const [name, value] of Object.entries(fields)) {
+    if (value !== undefined && !(name in message)) throw new TypeError(`unknown field: ${name}`);
+    checkNestedFieldNames(value, Reflect.get(message, name));
   }
 }

@@ -56,12 +56,12 @@ export class TaskPosition {
   /** Later positions were dropped, so committing this task must not end the suspension. */
   requiresResume = false;
 
-  constructor({ taskId, task, callIndex }: PendingEnqueue) {
+  constructor({ taskId, task }: PendingEnqueue, firstCallIndex: number) {
     this.taskId = taskId;
     this.queue = this.causeQueue = task.queue;
     this.orderingKey = task.orderingKey ?? "";
     this.taskKey = task.taskKey;
-    this.firstCallIndex = callIndex;
+    this.firstCallIndex = firstCallIndex;
   }
 
   /** Returns whether every call has failed, so that the position suspends the later ones. */

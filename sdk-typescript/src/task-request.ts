@@ -24,6 +24,10 @@ export interface TaskRequest {
 /** The next step of a task. Of the current step's headers, only the trace context is passed on by default. */
 export type StepRequest = Pick<TaskRequest, "payload" | "headers" | "delayMillis" | "traceContext">;
 
+export const STEP_FIELDS: readonly (keyof StepRequest)[] = ["payload", "headers", "delayMillis", "traceContext"];
+const TASK_FIELDS: readonly (keyof TaskRequest)[] = ["taskKey", "orderingKey", ...STEP_FIELDS, "runAt", "scheduleAt"];
+const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|deduplication|useSharedDelay)$`, "i");
+
 /** Exceeds the tags, lengths and numbers of an encoded task, or of one header. */
 const FIELD_OVERHEAD_BYTES = 64;
 
@@ -72,6 +76,7 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
     task.orderingKey = toKeyText(orderingKey);
     const { taskKey } = request;
     task.taskKey = toKeyText(taskKey) ?? "";
+    checkFieldNames(request, TASK_FIELDS);
     if (request.runAt !== undefined) task.runAt = toEpochMillis("runAt", request.runAt);
     if (request.scheduleAt !== undefined) task.scheduleAt = toEpochMillis("scheduleAt", request.scheduleAt);
     measureText("queue", queue);
@@ -114,6 +119,17 @@ function listHeaders(headers: unknown): Iterable<[unknown, unknown]> {
   const type = Object.prototype.toString.call(headers);
   if (type === "[object Object]" && !isIterable(headers)) return Object.entries(headers);
   throw new TypeError(`headers must be a Map or an object that is not iterable, but is ${type}`);
+}
+
+/**
+ * Refuses a field of the API that is misspelled or not in `supportedNames`, because ignoring it would change what the
+ * call does. The application's own properties may stay in `request`.
+ */
+export function checkFieldNames(request: object, supportedNames: readonly string[]): void {
+  for (const [name, value] of Object.entries(request)) {
+    if (value === undefined || supportedNames.includes(name)) continue;
+    if (API_FIELD_PATTERN.test(name.replaceAll("_", ""))) throw new TypeError(`unsupported field: ${name}`);
+  }
 }
 
 export function isIterable(value: unknown): boolean {

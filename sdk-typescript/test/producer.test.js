@@ -6,7 +6,8 @@ import { inspect } from "node:util";
 import { FenceqClient, OrderingKeySuspendedError } from "fenceq";
 import { resolveClientOptions } from "../dist/options.js";
 import { Producer } from "../dist/producer.js";
-import { createProblem, ServerFrame } from "../dist/protocol.js";
+import { createProblem, LeasedTask, ServerFrame } from "../dist/protocol.js";
+import { Task } from "../dist/task.js";
 
 /** Returns a producer whose requests stay in `requests` until the test responds. */
 function createScriptedProducer(context, options = {}) {
@@ -46,6 +47,8 @@ const INVALID_FIELDS = [
   { headers: new Headers({ currency: "EUR" }) },
   { headers: "EUR" },
   { taskKey: 81n },
+  { delay_millis: 1000 },
+  { deduplication: { id: "a" } },
   { taskKey: Symbol("charge") },
   { taskKey: Object.create(null) },
   { orderingKey: 7 },
@@ -80,6 +83,20 @@ test("headers can be a Map, as in a received task", async (context) => {
   respond(request, { enqueueTask: {} });
   await result;
   assert.deepEqual(request.enqueueTask.headers, headers);
+});
+
+test("the repeat of a task that a lookup has found is sent, ahead of a later task that has failed", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context);
+  const refusal = { problem: createProblem("PERMISSION_DENIED", "") };
+  for (const [taskKey, results] of Object.entries({ charge: [refusal], refund: [{ getTask: {} }, refusal] })) {
+    const failure = assert.rejects(producer.enqueueTask("q", createTask(taskKey)), { code: "PERMISSION_DENIED" });
+    for (const result of results) respond(await takeRequest(), result);
+    await failure;
+  }
+  const repeat = producer.enqueueTask("q", createTask("charge"));
+  assert.equal(await Promise.race([repeat, waitForIteration("pending")]), "pending");
+  respond(await takeRequest(), { enqueueTask: { taskId: "9" } });
+  assert.equal((await repeat).taskId, "9");
 });
 
 test("a retry sends the payload as it was at the call", async (context) => {
@@ -147,6 +164,32 @@ test("invalid options and calls are refused before any connection", async () => 
   assert.throws(() => client.startWorker("payments", { concurrency: 0 }, () => {}), /concurrency/);
   await assert.rejects(client.call("dropQueue", {}), /unknown operation/);
   await assert.rejects(client.call("listQueues", { pageSize: -1 }), /uint32/);
+  assert.throws(() => client.startWorker(undefined, {}, () => {}), /queue must be a string/);
   await client.close();
-  await assert.rejects(client.enqueueTask("payments", createTask("charge")), /closed/);
+  await assert.rejects(client.enqueueTask("payments", createTask("charge")), /^FenceqError.*closed/);
+});
+
+test("a call with an invalid or unknown field rejects with INVALID_ARGUMENT", async (context) => {
+  const client = FenceqClient.connect({ addresses: ["127.0.0.1:1"], callTimeoutMillis: 1, onWarning() {} });
+  context.after(() => client.close());
+  for (const call of [
+    () => client.enqueueTask("q", null),
+    () => client.enqueueTasks("q", [null]),
+    () => client.enqueueTasks("q", undefined),
+    () => client.admin.updateQueue("q", { leaseMillis: 1500.5 }),
+    () => client.admin.updateQueue("q", { max_attempts: 1 }),
+    () => client.admin.repairTasks({ queue: "q", ordering_key: "a" }, () => {}),
+    () => client.call("enqueueTasks", { tasks: [{ ordering_key: "a" }] }),
+    () => client.admin.rescheduleTask({}, new Date(NaN), ""),
+    () => client.admin.retryTask(undefined, ""),
+    () => client.admin.getTaskPayload(undefined, ""),
+    () => client.admin.listKeyHistory("q", "a", { from: 5 }).next(),
+  ]) {
+    await assert.rejects(call(), { name: "FenceqError", code: "INVALID_ARGUMENT" }, String(call));
+  }
+});
+
+test("a step with a field of a first task is refused", () => {
+  const task = new Task(LeasedTask.create(), new AbortController(), { setNextStep() {} });
+  assert.throws(() => task.continueWith("q", { payload: "", runAt: new Date() }), /unsupported field: runAt/);
 });

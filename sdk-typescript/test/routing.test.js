@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as waitForIteration } from "node:timers/promises";
 import { fingerprint64 } from "farmhash-modern";
+import { BrokerConnection } from "../dist/broker-connection.js";
 import { resolveClientOptions, resolveWorkerOptions } from "../dist/options.js";
 import { ServerFrame } from "../dist/protocol.js";
 import { RequestRouter } from "../dist/request-router.js";
@@ -70,6 +71,17 @@ for (const [brokerNumber, expectedFrameCounts] of [
     );
   });
 }
+
+test("a connection leaves a slow broker for a hinted address only if that broker answers", async (context) => {
+  const { streams, openLink, settings } = createNetwork();
+  const connection = new BrokerConnection(settings, openLink);
+  context.after(() => connection.close());
+  connection.start();
+  await streams[0].deliver({ broker: createIdentity(1), slow: true });
+  connection.followHint(createIdentity(2));
+  await streams[1].deliver({ broker: createIdentity(7) });
+  assert.ok(connection.isConnectedTo(createIdentity(1)));
+});
 
 test("a silent owner is left within 625 ms if another connection is ready", async (context) => {
   const { streams, sendEnqueue } = await startRouter(context);

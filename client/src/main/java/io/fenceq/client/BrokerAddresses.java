@@ -50,6 +50,10 @@ final class BrokerAddresses {
         tryCount = 0;
     }
 
+    boolean isConfigured(String address) {
+        return addresses.contains(address);
+    }
+
     boolean hasAlternatives() {
         return addresses.size() > 1;
     }

@@ -199,7 +199,8 @@ final class BrokerConnection {
         boolean isAccepted = !frame.getGoAway() && !frame.hasProblem();
         if (frame.hasBroker()) preferredBroker.recordIdentity(stream.address, frame.getBroker());
         if (stream == preferredStream) {
-            boolean isBetter = isUsingSlowBroker() || (isUsingFallback() && preferredBroker.isReachedBy(stream));
+            boolean isBetter = (isUsingSlowBroker() && addresses.isConfigured(stream.address))
+                    || (isUsingFallback() && preferredBroker.isReachedBy(stream));
             // A slow broker is reachable, so the next try needs no backoff.
             if (stream.isSlow()) preferredBroker.recordSuccess();
             if (!isAccepted || !isBetter || stream.isSlow()) {

@@ -12,7 +12,6 @@ import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.protocol.v1.TaskStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -45,7 +44,7 @@ final class KeySequencer {
         void fail(PendingEnqueue enqueue, FenceqException exception);
     }
 
-    private record CommittedTask(long contentDigest, TaskStatus status) {}
+    private record CommittedTask(long contentDigest, long firstCallIndex) {}
 
     /** Beyond this many markers, all keys are suspended, because dropping a marker could reorder its key. */
     static final int MAX_MARKERS = 500_000;
@@ -92,18 +91,20 @@ final class KeySequencer {
     void add(PendingEnqueue enqueue, @Nullable Problem refusal) {
         String key = enqueue.task.getOrderingKey();
         enqueue.callIndex = ++lastCallIndex;
-        if (!committedMarkersByTask.isEmpty() && answerFromLookup(enqueue)) return;
         List<TaskPosition> positions = positionsByKey.computeIfAbsent(key, unused -> new ArrayList<>(2));
         TaskPosition position = positionsByTask.get(enqueue.getTaskId());
         boolean needsScan = true;
         if (position == null) {
             TaskPosition previous = Iterables.getLast(positions, null);
+            position = new TaskPosition(enqueue.getTaskId(), takeFirstCallIndex(enqueue));
+            int index = positions.size();
+            while (index > 0 && positions.get(index - 1).firstCallIndex > position.firstCallIndex) index--;
             // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
             needsScan = previous == null
+                    || index < positions.size()
                     || previous.calls.isEmpty()
                     || !previous.getQueue().equals(enqueue.getQueue());
-            position = new TaskPosition(enqueue.getTaskId(), enqueue.callIndex);
-            positions.add(position);
+            positions.add(index, position);
             positionsByTask.put(position.taskId, position);
         } else if (position.isMarker()) {
             markerCount--;
@@ -124,17 +125,15 @@ final class KeySequencer {
         }
     }
 
-    /** A repeat of a committed task must not queue behind later calls, one of which may have failed. */
-    private boolean answerFromLookup(PendingEnqueue enqueue) {
+    /**
+     * The repeat of a task that a lookup has found returns to its position, instead of queueing behind later calls that
+     * may have failed. It is sent like any other, because the cluster may no longer have the task.
+     */
+    private long takeFirstCallIndex(PendingEnqueue enqueue) {
         CommittedTask task = committedMarkersByTask.remove(enqueue.getTaskId());
-        if (task == null || digestContent(enqueue) != task.contentDigest()) return false;
-        confirmDuplicate(
-                enqueue,
-                EnqueueTaskResponse.newBuilder()
-                        .setTaskId(task.status().getTaskId())
-                        .setPartition(task.status().getPartition())
-                        .setState(task.status().getState()));
-        return true;
+        return task != null && digestContent(enqueue) == task.contentDigest()
+                ? task.firstCallIndex()
+                : enqueue.callIndex;
     }
 
     private void confirmDuplicate(PendingEnqueue call, EnqueueTaskResponse.Builder response) {
@@ -283,14 +282,14 @@ final class KeySequencer {
                     marker.isLookupPending = false;
                     marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
                     boolean isUnchanged = marker.isMarker() && marker.contentDigest == digest && !marker.requiresResume;
-                    if (response.hasGetTask() && isUnchanged) recordCommittedTask(marker, response.getGetTask());
+                    if (response.hasGetTask() && isUnchanged) recordCommittedTask(marker);
                     scheduleScan(key);
                 });
     }
 
-    private void recordCommittedTask(TaskPosition marker, TaskStatus status) {
+    private void recordCommittedTask(TaskPosition marker) {
         removeMarker(marker);
-        committedMarkersByTask.put(marker.taskId, new CommittedTask(marker.contentDigest, status));
+        committedMarkersByTask.put(marker.taskId, new CommittedTask(marker.contentDigest, marker.firstCallIndex));
         if (committedMarkersByTask.size() > MAX_COMMITTED_MARKERS)
             committedMarkersByTask.remove(
                     committedMarkersByTask.keySet().iterator().next());

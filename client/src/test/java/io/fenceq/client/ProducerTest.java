@@ -204,7 +204,15 @@ class ProducerTest {
         getStream().accept(getStream().takeRequest());
         getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
 
-        assertTrue(enqueue("q", "charge", "k").getNow(null).getDuplicate());
+        var repeat = enqueue("q", "charge", "k");
+        Request request = takeEnqueue("charge");
+        assertFalse(repeat.isDone(), "only a broker can tell whether the task still exists");
+        getStream()
+                .respond(
+                        request,
+                        Response.newBuilder()
+                                .setEnqueueTask(EnqueueTaskResponse.newBuilder().setDuplicate(true)));
+        assertTrue(repeat.getNow(null).getDuplicate());
         enqueue("q", "refund", "k");
         takeEnqueue("refund");
     }
@@ -479,7 +487,11 @@ class ProducerTest {
             enqueue("q", key, key);
         }
 
-        assertEquals(List.of(100L, 200L), getStream().frames.stream().map(ClientFrame::getWorkerTimeMillis).toList());
+        assertEquals(
+                List.of(100L, 200L),
+                getStream().frames.stream()
+                        .map(ClientFrame::getWorkerTimeMillis)
+                        .toList());
     }
 
     @Test

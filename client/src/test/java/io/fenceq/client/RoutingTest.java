@@ -129,6 +129,17 @@ class RoutingTest {
     }
 
     @Test
+    void leavesSlowBrokerForHintedAddressOnlyIfThatBrokerAnswers() {
+        ScriptedStream first = startWorker(OPTIONS);
+        first.deliver(ServerFrame.newBuilder().setSlow(true));
+        sendHint(first, 2);
+        ScriptedStream foreign = acceptStream(7);
+
+        assertEquals(List.of(), foreign.frames);
+        assertFalse(first.isClosed);
+    }
+
+    @Test
     void boundsAndClosesOwnerConnections() {
         ScriptedStream first = startProducer(OPTIONS, IntStream.range(2, 100).toArray());
         first.isSilent = false;

@@ -1,0 +1,15 @@
+# The SDKs confirmed an enqueue from an outdated lookup
+
+Found by an independent tester (a model).
+
+**Symptom.** `charge` had an unknown outcome, and the key's next call found it committed. After a restore, or after the retention, its
+repeat was confirmed as a duplicate without a request, and never ran.
+
+**Cause.** The client answered the repeat from its memory of the lookup, so that it would not queue behind a later failed task.
+
+**Fix.** The client remembers only the task's position. The repeat returns there, and is sent like any other call. An expiry of the memory
+would not have covered a restore.
+
+**Cost.** One request per such repeat.
+
+**Test.** `ProducerTest.confirmsRepeatOfTaskFoundByLookupAlthoughLaterTaskHasFailed`, and its twin in `producer.test.js`.

@@ -23,6 +23,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -64,8 +65,7 @@ final class RowDatabase implements AutoCloseable {
         List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
         descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createMetadataOptions()));
         for (RowFamily family : RowFamily.values()) {
-            byte[] name = family.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
-            descriptors.add(new ColumnFamilyDescriptor(name, options.createRowOptions(family)));
+            descriptors.add(new ColumnFamilyDescriptor(getFamilyName(family), options.createRowOptions(family)));
         }
         try {
             rocksDb = RocksDB.open(options.createDatabaseOptions(isNew), directory.toString(), descriptors, allHandles);
@@ -89,6 +89,10 @@ final class RowDatabase implements AutoCloseable {
                             handle.getID(),
                             new StoredKeyFilter(this, family, resources.getKeyFilterBytes(family))));
         }
+    }
+
+    static byte[] getFamilyName(RowFamily family) {
+        return family.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
     }
 
     RocksDB getRocksDb() {
@@ -166,7 +170,14 @@ final class RowDatabase implements AutoCloseable {
         rocksDb.cancelAllBackgroundWork(/* wait= */ false);
     }
 
+    /** Throws if the checkpoint cannot be opened. RocksDB does not read its manifest while it runs, so damage shows only here. */
     void saveCheckpoint(Path directory) throws IOException {
+        long appliedIndex;
+        try (ReadOptions readOptions = new ReadOptions()) {
+            appliedIndex = Metadata.readFrom(rocksDb, readOptions).appliedIndex();
+        } catch (RocksDBException e) {
+            throw new IOException("cannot read the applied index: " + e.getMessage(), e);
+        }
         archive.saveCheckpoint(directory, () -> {
             flushMemtables();
             try (Checkpoint checkpoint = Checkpoint.create(rocksDb)) {
@@ -175,6 +186,7 @@ final class RowDatabase implements AutoCloseable {
                 throw new IOException("cannot save a checkpoint in " + directory + ": " + e.getMessage(), e);
             }
         });
+        CheckpointFiles.verifyDatabase(directory, appliedIndex);
     }
 
     Snapshot takeSnapshot() {

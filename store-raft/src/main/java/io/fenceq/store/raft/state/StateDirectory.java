@@ -49,6 +49,7 @@ final class StateDirectory {
     /** Makes {@code checkpoint} the state that {@link #openDatabase} opens, atomically and durably. */
     void installCheckpoint(Path checkpoint) throws IOException {
         readSupportedFormat(checkpoint);
+        CheckpointFiles.verifyDatabase(checkpoint, /* minAppliedIndex= */ 0);
         syncFile(checkpoint);
         moveDurably(checkpoint, restored);
     }

@@ -14,12 +14,16 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.MutationReader;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.raft.consensus.StatePosition;
+import io.fenceq.store.raft.consensus.common.Positions;
+import io.fenceq.store.raft.consensus.log.TestFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -404,6 +408,67 @@ final class GroupStateMachineTest {
             });
             assertThrows(IllegalStateException.class, () -> getValue(replica, RETAINED, 0));
             assertThrows(IllegalStateException.class, () -> replica.applyEntry(List.of()));
+        }
+    }
+
+    @Test
+    void neitherSavesNorRestoresACheckpointWithACorruptManifest() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
+            putRows(replica, SCANNED, 0, 1, NEVER_EXPIRES);
+            replica.flushState();
+            Path checkpoint = directory.resolve("checkpoint");
+            replica.getMachine().saveCheckpoint(checkpoint);
+            TestFiles.flipBit(findFile(checkpoint, "MANIFEST-*"), 20);
+            assertThrows(IOException.class, () -> replica.getMachine().restoreCheckpoint(checkpoint));
+            replica.restart();
+            assertNotNull(getValue(replica, SCANNED, 0));
+
+            Path database = replica.getStateDirectory().resolve("current");
+            TestFiles.flipBit(
+                    database.resolve(
+                            Files.readString(database.resolve("CURRENT")).strip()),
+                    20);
+            assertThrows(IOException.class, () -> replica.getMachine().saveCheckpoint(directory.resolve("second")));
+        }
+    }
+
+    @Test
+    void detectsEveryFlippedByteOfABlobFile() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
+            putLargeRows(replica, 1);
+            Path blobFile = Files.copy(
+                    findFile(replica.getStateDirectory().resolve("current"), "*.blob"), directory.resolve("copy.blob"));
+            for (int offset = 0; offset < Files.size(blobFile); offset++) {
+                TestFiles.flipBit(blobFile, offset);
+                assertThrows(
+                        IOException.class,
+                        () -> replica.getMachine().verifyCheckpointFile(blobFile),
+                        "offset " + offset);
+                TestFiles.flipBit(blobFile, offset);
+            }
+            replica.getMachine().verifyCheckpointFile(blobFile);
+        }
+    }
+
+    @Test
+    void keepsItsPositionAcrossARestartUntilTheStateIsDiscarded() throws IOException {
+        try (TestReplica replica = new TestReplica(directory, SMALL_BUDGET_BYTES)) {
+            StatePosition position = new StatePosition(Positions.of(7, 2), 1);
+            replica.getMachine().setPosition(position);
+            putRows(replica, SCANNED, 0, 1, NEVER_EXPIRES);
+            replica.flushState();
+            replica.restart();
+            assertEquals(position, replica.getMachine().getPosition());
+
+            replica.getMachine().discardState();
+            replica.restart();
+            assertEquals(StatePosition.ZERO, replica.getMachine().getPosition());
+        }
+    }
+
+    private static Path findFile(Path parent, String glob) throws IOException {
+        try (var files = Files.newDirectoryStream(parent, glob)) {
+            return Iterables.getOnlyElement(files);
         }
     }
 

@@ -57,6 +57,9 @@ class ClusterCommandTest {
         assertEquals(
                 new Outcome(0, "store-0\n"),
                 runCommand("store", "replicas", "--address=" + findNode("store").address()));
+        assertOneLineFailure(
+                "--address must be a replica that stays",
+                runCommand("store", "replicas", "--address=" + findNode("store").address(), "--remove=store-0"));
         Outcome verification =
                 runCommand("store", "verify", "--address=" + findNode("store").address());
         assertEquals(0, verification.exitStatus(), verification.output());

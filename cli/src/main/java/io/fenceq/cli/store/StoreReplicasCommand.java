@@ -37,7 +37,12 @@ final class StoreReplicasCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         StoreAdmin admin = tls.createStoreAdmin();
-        admin.getStatus(address, STATUS_TIMEOUT); // Reports a wrong address early.
+        String nodeName = admin.getStatus(address, STATUS_TIMEOUT).nodeName();
+        if (removedNames.contains(nodeName)) {
+            // A removed replica knows no leader, so it could not repeat or finish the change.
+            throw new IOException("--address must be a replica that stays, but " + address + " is " + nodeName
+                    + "; nothing was changed");
+        }
         if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
             admin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
         }

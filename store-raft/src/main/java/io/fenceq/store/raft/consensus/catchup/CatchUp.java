@@ -24,6 +24,7 @@ public final class CatchUp {
     private final String nodeName;
     private final LagMonitor lagMonitor = new LagMonitor();
     private final LogRetention retention;
+    private final LogHoldFile holdFile;
     private final CheckpointServer server;
     private final CheckpointCopier copier;
     private CatchUpStatus status = CatchUpStatus.BEHIND;
@@ -38,6 +39,8 @@ public final class CatchUp {
             throws IOException {
         nodeName = context.nodeName();
         retention = new LogRetention(context.log(), context.limits(), snapshotTaker);
+        holdFile = new LogHoldFile(context);
+        retention.restoreHolds(holdFile.loadHolds());
         server = new CheckpointServer(context, state, retention, firstCheckpointId);
         copier = new CheckpointCopier(context, state, installer);
     }
@@ -61,6 +64,7 @@ public final class CatchUp {
             if (!member.equals(nodeName)) retention.recordMember(member);
         }
         retention.recordStatuses(statusByPeer);
+        holdFile.onTick(retention.getExtendedHolds());
         server.onTick(own, statusByPeer);
         if (!server.isHoldingLog() && !copier.isCopying()) retention.startSnapshotIfDue(own.getAppliedIndex());
     }

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.consensus.catchup;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.HoldLogRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.LogHold;
@@ -51,6 +52,14 @@ public final class LogRetention {
     /** Returns a lower bound of the snapshot index after the running snapshot, if any. */
     long getNextSnapshotIndex() {
         return Math.max(startedSnapshotIndex, log.getSnapshotIndex());
+    }
+
+    Map<String, LogHold> getExtendedHolds() {
+        return Maps.filterValues(holdsByPeer, hold -> hold.getExtraBytes() > 0);
+    }
+
+    void restoreHolds(Map<String, LogHold> savedHolds) {
+        holdsByPeer.putAll(savedHolds);
     }
 
     /** Until a member has answered, it may need the whole log. */

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus.catchup;
 
+import static io.fenceq.store.raft.consensus.catchup.CatchUpSimulation.LIMITS;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -61,9 +62,6 @@ final class CatchUpSimulation {
     long copiedBytes;
     long maxLogBytes;
     int restoreCount;
-
-    /** Counts the elections, after a restore, of a replica that forgot its hold in a restart and truncated that log. */
-    int logLossCount;
 
     private Replica leader;
     private long linkFreeMillis;
@@ -136,8 +134,6 @@ final class CatchUpSimulation {
     }
 
     private void electLeader(Replica replica) {
-        boolean hasLostLog = replica.processNumber > 0 && !replica.log.canSendEntriesAfter(follower.log.lastIndex);
-        if (restoreCount > 0 && hasLostLog && !replica.equals(leader)) logLossCount++;
         leader = replica;
         replicateAfter(leader.log.lastIndex, ++replicationNumber);
     }

@@ -62,7 +62,7 @@ final class CatchUpSimulationTest {
             simulation.injectFault();
             assertAtMost(40, ++faultCount);
         }
-        assertAtMost(1 + simulation.logLossCount, simulation.restoreCount);
+        assertEquals(1, simulation.restoreCount);
         long maxBytes = STATE_BYTES + (long) faultCount * SimulatedTables.TABLE_BYTES;
         assertAtMost(maxBytes, simulation.copiedBytes);
     }

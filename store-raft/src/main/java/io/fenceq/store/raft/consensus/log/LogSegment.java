@@ -33,7 +33,7 @@ public final class LogSegment implements Closeable {
     private final FileChannel file;
     private final long salt;
     private final long firstIndex;
-    private final long preallocatedBytes;
+    private long preallocatedBytes;
 
     // Entry firstIndex + i occupies offsets[i] <= offset < offsets[i + 1], for i < entryCount.
     private int[] offsets = {HEADER_BYTES};
@@ -223,6 +223,17 @@ public final class LogSegment implements Closeable {
 
     long getPreallocatedBytes() {
         return preallocatedBytes;
+    }
+
+    /** Lowers the size that the manifest records if most of the file is unused. The segment must not be appended to afterwards. */
+    void releaseUnusedBytes() {
+        long usedBytes = (long) getEndOffset() + LogRecord.HEADER_BYTES; // Includes the sync marker.
+        if (usedBytes < preallocatedBytes / 2) preallocatedBytes = usedBytes;
+    }
+
+    /** Requires that the manifest has the size from {@link #releaseUnusedBytes}. */
+    void truncateFile() throws IOException {
+        file.truncate(preallocatedBytes);
     }
 
     Path getPath() {

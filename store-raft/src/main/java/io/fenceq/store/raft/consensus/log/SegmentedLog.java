@@ -115,7 +115,10 @@ public final class SegmentedLog implements LogStorage, Closeable {
 
     /** Accepts the remaining segments as the whole log, which erases the evidence of {@link #findLoss}. */
     public void finishRecovery() throws IOException {
+        // Each start begins a new segment, so a restart loop would otherwise fill the disk.
+        segmentsByFirstIndex.values().forEach(LogSegment::releaseUnusedBytes);
         manifest.saveSegments(segmentsByFirstIndex.values());
+        for (LogSegment segment : segmentsByFirstIndex.values()) segment.truncateFile();
         unlistedSegments.forEach(pool::recycleSegment);
         unlistedSegments.clear();
         pool.awaitPendingRemovals();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
@@ -87,9 +88,23 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         Peer peer = findPeer(peerName);
         if (peer == null) {
             failRequest(peerName, callback);
+        } else if (!context.identity().hasCluster()
+                && !context.options().peers().containsKey(peerName)) {
+            context.runOnEventLoop(
+                    () -> peer.sendRequest(request, response -> callback.accept(rejectForeignStatus(response))));
         } else {
             context.runOnEventLoop(() -> peer.sendRequest(request, callback));
         }
+    }
+
+    /** Replicas keep calling the address of a removed member, where an empty node may be meant for another cluster. */
+    private Message rejectForeignStatus(Message response) {
+        // A suspect replica can report outdated members.
+        return response instanceof StatusResponse status
+                        && status.getGroup().getCondition() == Condition.INTACT
+                        && status.getGroup().getMembersList().contains(context.getNodeName())
+                ? response
+                : ErrorResponses.createError("The peer is not in --nodes, and does not list this node as a member");
     }
 
     /** May be called on any thread. An {@link ErrorResponse} fails the future with an {@link IOException}. */

@@ -7,8 +7,7 @@ public final class CommittedEntryLostException extends IOException {
     private static final long serialVersionUID = 1L;
 
     public CommittedEntryLostException(String finding) {
-        super(finding + ". The other replicas lack confirmed writes, and this directory may have the only copy. To keep"
-                + " those writes, stop the others, empty their directories and run `fenceq store recover`. To discard"
-                + " them, empty this directory");
+        super(finding + ". If this directory predates a `fenceq store recover`, empty it. Otherwise it may have the"
+                + " only copy of confirmed writes: see \"Conflicting replicas\" in docs/store.md");
     }
 }

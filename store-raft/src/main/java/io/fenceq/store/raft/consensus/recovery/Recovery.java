@@ -10,11 +10,13 @@ import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,6 +156,10 @@ public final class Recovery {
         VoteState votes = storage.findVotes();
         if (votes != null) {
             checkWitnesses(votes);
+            if (!isAdmitted && votes.isIntact() && predatesRecovery()) {
+                unchallengedProgress = null;
+                votes.markAsSuspect();
+            }
             votes.proposeMinEpoch(LeaseRecord.deriveEpochFromClock(wallClockMillis.getAsLong()));
             adoptPeerState(votes);
         }
@@ -167,11 +173,24 @@ public final class Recovery {
     private void recordPeerEntries() {
         Map<String, GroupStatus> statusByPeer = poller.getStatuses();
         statusByPeer.forEach((name, status) -> lastEntryByPeer.put(name, status.getLastEntry()));
-        peerCommittedEntry = storage.createStatus().getMembersList().stream()
-                .map(name -> statusByPeer.getOrDefault(name, GroupStatus.getDefaultInstance()))
-                .filter(status -> status.getCondition() == Condition.INTACT)
-                .map(GroupStatus::getCommittedEntry)
-                .reduce(Positions.ZERO, Positions::max);
+        peerCommittedEntry =
+                streamIntactMembers().map(GroupStatus::getCommittedEntry).reduce(Positions.ZERO, Positions::max);
+    }
+
+    /** Returns the statuses of the intact peers that share a configuration with this replica. */
+    private Stream<GroupStatus> streamIntactMembers() {
+        return storage.createStatus().getMembersList().stream()
+                .map(name -> poller.getStatuses().getOrDefault(name, GroupStatus.getDefaultInstance()))
+                .filter(status -> status.getCondition() == Condition.INTACT
+                        && status.getMembersList().contains(nodeName));
+    }
+
+    /** Returns whether the group has continued after a loss without this disk, whose entries it may have replaced. */
+    private boolean predatesRecovery() {
+        GroupStatus.Builder own = storage.createStatus();
+        long generation = Survey.getGeneration(Collections.max(
+                List.of(own.getDurableProgress(), own.getLastEntry(), own.getStateEntry()), Positions.ORDER));
+        return streamIntactMembers().anyMatch(status -> Survey.getGeneration(status.getLastEntry()) > generation);
     }
 
     private void adoptPeerState(VoteState votes) throws IOException {
@@ -296,13 +315,21 @@ public final class Recovery {
 
     private void adoptSurvey(Survey survey) throws IOException {
         GroupStatus own = storage.createStatus().build();
-        boolean isStateBeyondLogs = discardStateBeyondLogs(own.getStateEntry(), survey);
+        boolean isDiskObsolete =
+                own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0 && predatesRecovery();
+        if (isDiskObsolete) {
+            LOG.warn(
+                    "Group {}: this directory predates a recovery of the group. Its data is discarded and copied again",
+                    group);
+            storage.discardState();
+        }
+        boolean isStateBeyondLogs = !isDiskObsolete && discardStateBeyondLogs(own.getStateEntry(), survey);
         // The Raft library elects the only member of a log's last configuration at its start, without a condition.
         boolean wouldElectItself = isOnlyMember(own.getMembersList())
                 && own.getLastEntry().getIndex() > 0
                 && Positions.isBefore(own.getLastEntry(), survey.voteFloor());
         VoteState votes = storage.findVotes();
-        if (votes == null || wouldElectItself || (isStateBeyondLogs && own.getSnapshotIndex() > 0)) {
+        if (votes == null || isDiskObsolete || wouldElectItself || (isStateBeyondLogs && own.getSnapshotIndex() > 0)) {
             votes = storage.discardFiles();
             adoptPeerState(votes);
         }

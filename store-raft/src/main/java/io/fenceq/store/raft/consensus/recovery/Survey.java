@@ -30,8 +30,15 @@ record Survey(
         boolean isEveryReplicaACopy,
         long minEpoch,
         List<String> members) {
-    /** Skips the terms that lost replicas can have used, so that a term and an index still identify one entry. */
-    private static final long TERM_GAP_AFTER_LOSS = 1_000_000;
+    /**
+     * A group that continues after a possible loss starts a new generation of terms. A term and an index then still identify
+     * one entry, although the lost replicas can have used further terms.
+     */
+    private static final long TERMS_PER_GENERATION = 1_000_000_000;
+
+    static long getGeneration(Position position) {
+        return position.getTerm() / TERMS_PER_GENERATION;
+    }
 
     /**
      * Returns null unless the answers cover every quorum that the replica can have been part of: they come from enough
@@ -88,7 +95,7 @@ record Survey(
                 || statusByNode.values().stream().anyMatch(GroupStatus::getKnowsOfEntries);
         boolean isMajorityLost = hasHistory && !isEveryReplicaACopy && hasLostQuorum;
         if (isMajorityLost || isEveryReplicaACopy) {
-            maxTerm = Math.max(maxTerm, newest.getLastEntry().getTerm() + TERM_GAP_AFTER_LOSS);
+            maxTerm = Math.max(maxTerm, (getGeneration(newest.getLastEntry()) + 1) * TERMS_PER_GENERATION);
         }
         return new Survey(
                 maxTerm, newest.getLastEntry(), isMajorityLost, isEveryReplicaACopy, minEpoch, newest.getMembersList());

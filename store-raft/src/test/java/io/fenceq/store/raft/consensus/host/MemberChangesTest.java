@@ -4,6 +4,7 @@ import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
 import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import com.google.common.collect.Sets;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
@@ -212,6 +213,21 @@ final class MemberChangesTest {
                     () -> !cluster.getReplica("b").host.getMembers(0).isEmpty());
             assertEquals(List.of("b", "c", "d"), cluster.getReplica("b").host.getMembers(0));
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void anEmptyNodeAtTheAddressOfARemovedReplicaStartsItsOwnCluster() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            moveReplica(cluster, "a", "d");
+            Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            cluster.limitPeers("a", List.of());
+            TestReplica replica = cluster.startReplica("a");
+            assertNever("a joins the old cluster", () -> replica.host.getClusterId() != 0);
+
+            replica.host.initializeCluster();
+            waitUntil("a leads", replica.getLog()::isLeader);
+            assertNotEquals(cluster.getReplica("b").host.getClusterId(), replica.host.getClusterId());
         }
     }
 

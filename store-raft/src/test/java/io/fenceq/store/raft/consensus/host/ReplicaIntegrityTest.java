@@ -133,18 +133,43 @@ final class ReplicaIntegrityTest {
                     cluster.getConsensusDirectory("b"));
             Path state = cluster.getDataDirectory("b").resolve("state");
             TestFiles.copyDirectory(state, directory.resolve("lost-state"));
-            Disk.deleteDirectory(cluster.getDataDirectory("a"));
-            for (String name : TestCluster.NAMES) cluster.startReplica(name);
-
-            cluster.acceptLoss(List.of("a", "b"));
-            cluster.commitCommands(20, 100);
-            cluster.assertNothingLost();
+            recoverWithoutReplicaA(cluster);
 
             // The log now has other entries at the indexes of that state.
             cluster.crashReplica("b");
             TestFiles.copyDirectory(directory.resolve("lost-state"), state);
             cluster.startReplica("b");
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void replacesTheDataOfALostDiskThatReturnsAfterARecovery() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            commitWithoutReplicaC(cluster, /* isStateFlushed= */ true);
+            Path lostDisk = Files.move(cluster.getDataDirectory("b"), directory.resolve("lost-disk"));
+            recoverWithoutReplicaA(cluster);
+
+            cluster.crashReplica("b");
+            Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            Files.move(lostDisk, cluster.getDataDirectory("b"));
+            cluster.startReplica("b");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void remainsACopyAfterAStartDuringItsRestore() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.commitUntilLogIsTruncated();
+            Path backup = commitWithoutReplicaC(cluster);
+            Disk.deleteDirectory(cluster.getDataDirectory("b").resolve("state"));
+            TestFiles.copyDirectory(backup.resolve("consensus"), cluster.getConsensusDirectory("b"));
+            cluster.startReplica("b");
+            cluster.crashReplica("b");
+            TestFiles.copyDirectory(
+                    backup.resolve("state"), cluster.getDataDirectory("b").resolve("state"));
+            assertWaitsForReplicaA(cluster);
         }
     }
 
@@ -189,6 +214,14 @@ final class ReplicaIntegrityTest {
         cluster.crashReplica("b");
         cluster.crashReplica("a");
         return backup;
+    }
+
+    private static void recoverWithoutReplicaA(TestCluster cluster) throws IOException {
+        Disk.deleteDirectory(cluster.getDataDirectory("a"));
+        for (String name : TestCluster.NAMES) cluster.startReplica(name);
+        cluster.acceptLoss(List.of("a", "b"));
+        cluster.commitCommands(20, 100);
+        cluster.assertNothingLost();
     }
 
     private static void assertWaitsForReplicaA(TestCluster cluster) throws IOException {

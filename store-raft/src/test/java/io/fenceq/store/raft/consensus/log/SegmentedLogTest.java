@@ -158,6 +158,21 @@ final class SegmentedLogTest {
     }
 
     @Test
+    void keepsNoPreallocatedSpaceOfEarlierStarts() throws IOException {
+        for (long index = 1; index <= 3; index++) {
+            Files.write(directory.resolve(index + ".spare"), new byte[SEGMENT_BYTES]);
+            try (SegmentedLog log = openLog()) {
+                log.appendEntries(createEntries(index, index));
+            }
+        }
+        try (SegmentedLog log = openLog()) {
+            assertNull(log.findLoss());
+            assertEquals(3, log.getLastLogIndex());
+        }
+        for (Path segment : TestFiles.listSegments(directory)) assertTrue(Files.size(segment) < 2 * RECORD_BYTES);
+    }
+
+    @Test
     void reportsAnEntryThatIsCorruptedWhileTheLogIsOpen() throws IOException {
         try (SegmentedLog log = openLog()) {
             log.appendEntries(createEntries(1, 2));

@@ -5,6 +5,7 @@ import io.fenceq.store.raft.consensus.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -65,7 +66,7 @@ public final class TestFiles {
     public static void flipBit(Path file, int offset) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         bytes[offset] ^= 1;
-        Files.write(file, bytes);
+        Files.write(file, bytes, StandardOpenOption.WRITE);
     }
 
     public static List<Path> listSegments(Path logDirectory) throws IOException {

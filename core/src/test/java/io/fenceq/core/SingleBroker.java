@@ -25,6 +25,7 @@ import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
 import io.fenceq.store.memory.InMemoryCluster;
 import io.fenceq.store.memory.InMemoryState;
 import java.util.ArrayDeque;
@@ -75,6 +76,7 @@ final class SingleBroker implements Clock {
     private Principal principal = Principal.ANONYMOUS;
     private boolean isSpaceLow;
     private boolean areReadsFailing;
+    private boolean areWritesFailing;
     private long nowNanos;
     private long wallOffsetMillis;
 
@@ -131,6 +133,10 @@ final class SingleBroker implements Clock {
 
     void setReadsFailing(boolean areReadsFailing) {
         this.areReadsFailing = areReadsFailing;
+    }
+
+    void setWritesFailing(boolean areWritesFailing) {
+        this.areWritesFailing = areWritesFailing;
     }
 
     /** Replaces the broker as a crash would. */
@@ -270,11 +276,12 @@ final class SingleBroker implements Clock {
         Store connection = cluster.connect(storeCallbacks::add);
         store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
             if (method.getName().equals("isSpaceLow")) return isSpaceLow;
-            if (method.getName().equals("read") && areReadsFailing) {
+            boolean isRead = method.getName().equals("read");
+            if (isRead ? areReadsFailing : method.getName().equals("write") && areWritesFailing) {
                 @SuppressWarnings("unchecked")
-                var callback = (Consumer<List<ReadResult>>) arguments[2];
-                int readCount = ((List<?>) arguments[1]).size();
-                storeCallbacks.add(() -> callback.accept(Collections.nCopies(readCount, ReadResult.UNAVAILABLE)));
+                var callback = (Consumer<List<Object>>) arguments[2];
+                Object result = isRead ? ReadResult.UNAVAILABLE : WriteResult.UNKNOWN;
+                storeCallbacks.add(() -> callback.accept(Collections.nCopies(((List<?>) arguments[1]).size(), result)));
                 return null;
             }
             if (method.getName().equals("read"))

@@ -7,12 +7,14 @@ import com.google.protobuf.TextFormat;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Requests time out at their owner because the store answers no read. */
+/** The store answers no read, or no write. */
 class StoreOutageTest {
     private final SingleBroker broker = new SingleBroker();
 
@@ -65,6 +67,24 @@ class StoreOutageTest {
         assertEquals(List.of(), broker.takeReads());
         broker.enqueueTasks("payouts", "a", "0");
         assertEquals(List.of("first", "0"), broker.drainTasks());
+    }
+
+    @Test
+    void startsALeaseWhenItsHandOutIsCommitted() {
+        broker.createQueue("charges", "lease_millis: 1000 max_attempts: 1 dead_letter: true");
+        broker.enqueueTasks("charges", "a", "charge", "refund");
+        broker.setWritesFailing(true);
+        List<Response> poll = broker.submit("lease_tasks {queues: 'charges' wait_millis: 20000}");
+        broker.advanceMillis(2_500);
+        broker.setWritesFailing(false);
+
+        LeasedTask charge = broker.await(poll).getLeaseTasks().getTasks(0);
+        broker.advanceMillis(999);
+        assertEquals(List.of(), broker.leaseTasks());
+        assertEquals(
+                TaskState.LEASED, broker.getTask("charges", charge.getTaskKey()).getState());
+        broker.advanceMillis(3);
+        broker.leaseTask("refund");
     }
 
     private WeakReference<Request> awaitTimeout(String text) throws TextFormat.ParseException {

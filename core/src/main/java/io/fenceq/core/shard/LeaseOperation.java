@@ -1,5 +1,7 @@
 package io.fenceq.core.shard;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
+
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
@@ -13,6 +15,7 @@ import io.fenceq.core.shard.partition.LeaseGrant;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
 import org.jspecify.annotations.Nullable;
 
@@ -119,30 +122,71 @@ final class LeaseOperation extends Operation implements PendingLease {
     }
 
     private void startAttempt(TaskRow task) {
-        long waitedNanos = shard.context.getNanos() - grant.getArrivalNanos();
+        long leaseStartNanos = shard.context.getNanos();
         shard.lifecycle.startAttempt(task, grant.getPull());
         task.gatewayId = grant.getGatewayId();
-        HandOut handOut = HandOut.newBuilder()
-                .setPullId(grant.getPull().getPullId())
-                .setShard(shard.getId())
-                .setTenureEpoch(shard.tenure.getTenureEpoch())
-                .setWaitedNanos(waitedNanos)
-                .setTask(TaskViews.createLeasedTask(shard, task, task.record.leaseMillis))
-                .build();
-        shard.tenure.afterCommit(new Tenure.CommitCallback() {
-            @Override
-            public void onCommitted() {
-                task.releaseBodyIfLeased(pointer.getTaskId(), handOut.getTask().getAttempt());
-                shard.context.metrics.recordLatency(Latency.DISPATCH, partition.readyTasks.getReadyNanos(pointer));
-                endPermit(true);
-                grant.onHandOut(handOut, pointer.getBodyBytes());
-            }
+        task.isHandOutPending = true;
+        shard.storage.rows.pin(task);
+        shard.tenure.afterCommit(new PendingHandOut(task, leaseStartNanos));
+    }
 
-            @Override
-            public void onAbandoned(boolean wasSent) {
-                endPermit(true);
-                grant.onCreditReturned(pointer.getBodyBytes(), wasSent);
+    /** If its commit has used up much of the lease, the lease starts again. */
+    private final class PendingHandOut implements Tenure.CommitCallback {
+        private static final int LEASE_FRACTION_FOR_COMMIT = 4;
+
+        private final TaskRow task;
+        private final LeasedTask leasedTask;
+        private long leaseStartNanos;
+        private boolean hasAwaitedRestart;
+
+        PendingHandOut(TaskRow task, long leaseStartNanos) {
+            this.task = task;
+            this.leaseStartNanos = leaseStartNanos;
+            leasedTask = TaskViews.createLeasedTask(shard, task, task.record.leaseMillis);
+        }
+
+        @Override
+        public void onCommitted() {
+            long nowNanos = shard.context.getNanos();
+            boolean isLatestAttempt = task.record.attempt == leasedTask.getAttempt();
+            if (nowNanos - leaseStartNanos > leasedTask.getLeaseMillis() * MILLISECOND / LEASE_FRACTION_FOR_COMMIT
+                    && isLatestAttempt
+                    && task.getState() == TaskState.LEASED) {
+                if (shard.isClosed()) {
+                    onAbandoned(true);
+                    return;
+                }
+                shard.lifecycle.extendLease(task, leasedTask.getLeaseMillis());
+                shard.tenure.sealBatchIfFull();
+                // Only once, because every commit of a slow store can take that long.
+                if (!hasAwaitedRestart) {
+                    hasAwaitedRestart = true;
+                    leaseStartNanos = nowNanos;
+                    shard.tenure.afterCommit(this);
+                    return;
+                }
             }
-        });
+            if (isLatestAttempt) task.isHandOutPending = false;
+            task.releaseBodyIfLeased(pointer.getTaskId(), leasedTask.getAttempt());
+            shard.storage.rows.unpin(task);
+            shard.context.metrics.recordLatency(Latency.DISPATCH, partition.readyTasks.getReadyNanos(pointer));
+            endPermit(true);
+            grant.onHandOut(
+                    HandOut.newBuilder()
+                            .setPullId(grant.getPull().getPullId())
+                            .setShard(shard.getId())
+                            .setTenureEpoch(shard.tenure.getTenureEpoch())
+                            .setWaitedNanos(leaseStartNanos - grant.getArrivalNanos())
+                            .setTask(leasedTask)
+                            .build(),
+                    pointer.getBodyBytes());
+        }
+
+        /** The shard is closed, so its rows need no unpinning. */
+        @Override
+        public void onAbandoned(boolean wasSent) {
+            endPermit(true);
+            grant.onCreditReturned(pointer.getBodyBytes(), wasSent);
+        }
     }
 }

@@ -38,7 +38,7 @@ public final class Shard {
     public final DataLossRow dataLoss;
     public final Partitions partitions;
 
-    private final ShardStorage storage;
+    final ShardStorage storage;
     private final ShardLeaseRenewal leaseRenewal;
     private boolean isLoaded;
     private boolean isClosed;
@@ -54,7 +54,8 @@ public final class Shard {
         storage = new ShardStorage(context, resources.storage, tenure, reader);
         dataLoss = new DataLossRow(storage);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
-        operations = new OperationScheduler(storage, partitions, resources.operationMemory);
+        operations = new OperationScheduler(
+                storage, partitions, resources.operationMemoryByGroup.get(context.layout.getGroup(id)));
         lifecycle = new TaskLifecycle(
                 storage, partitions, operations, dataLoss, resources.rowKeys, resources.partitions.leaseBudget);
         leaseRenewal = new ShardLeaseRenewal(context, tenure, lifecycle.deadlines);

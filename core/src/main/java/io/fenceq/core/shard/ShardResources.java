@@ -9,6 +9,9 @@ import io.fenceq.core.ratelimit.PermitPools;
 import io.fenceq.core.shard.operation.OperationMemory;
 import io.fenceq.core.shard.partition.PartitionResources;
 import io.fenceq.core.shard.storage.RowResources;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** What the shards of one broker share. */
 public final class ShardResources {
@@ -21,7 +24,7 @@ public final class ShardResources {
     public final RowKeys rowKeys = new RowKeys();
     final RowResources storage;
     final PartitionResources partitions;
-    final OperationMemory operationMemory;
+    final List<OperationMemory> operationMemoryByGroup;
 
     /** A check can scan the catalog, so its success is remembered. */
     public final Cache<GroupScope, Boolean> permittedScopes = CacheBuilder.newBuilder()
@@ -34,7 +37,10 @@ public final class ShardResources {
         this.pipelines = pipelines;
         permitPools = new PermitPools(context);
         partitions = new PartitionResources(context, permitPools);
-        operationMemory = new OperationMemory(context);
+        var usedOperationBytes = new AtomicLong();
+        operationMemoryByGroup = Stream.generate(() -> new OperationMemory(context, usedOperationBytes))
+                .limit(context.layout.groupCount())
+                .toList();
         storage = new RowResources(context.options);
     }
 

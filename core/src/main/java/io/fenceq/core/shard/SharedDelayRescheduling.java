@@ -19,7 +19,7 @@ final class SharedDelayRescheduling extends Operation {
     SharedDelayRescheduling(Shard shard, QueuePartition partition, int passNumber, long fromTaskId) {
         super(shard.operations);
         this.shard = shard;
-        this.partition = partition;
+        this.partition = requirePartition(partition.getQueueId());
         this.passNumber = passNumber;
         this.fromTaskId = fromTaskId;
     }

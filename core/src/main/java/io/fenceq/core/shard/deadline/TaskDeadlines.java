@@ -160,7 +160,7 @@ public final class TaskDeadlines {
             }
             TaskRow task = requireTask(pointer);
             if (!isWaiting() && task.record.deadlineMillis <= storage.tenure.getShardTimeMillis()) {
-                if (task.getState() == TaskState.LEASED) handler.expireLease(this, task);
+                if (task.getState() == TaskState.LEASED && !task.isHandOutPending) handler.expireLease(this, task);
                 else if (task.getState() == TaskState.DELAYED) handler.endDelay(this, task);
             }
             if (!isWaiting() && pendingExpirationCount-- == MAX_PENDING_EXPIRATIONS) deadlineTimer.scheduleWithin(0);

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.partition;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -94,6 +95,7 @@ public final class ResidentPartitions {
 
     /** {@code countedTotals} is what the totals include of {@code partition}. */
     public void addPartition(QueuePartition partition, PartitionTotals countedTotals) {
+        checkState(!partition.isEvicted(), "changing the evicted partition of queueId=%s", partition.getQueueId());
         loadPartition(partition, countedTotals);
         changeIndexRow(partition, Optional.of(countedTotals));
     }

@@ -52,6 +52,9 @@ public final class TaskRow extends Row {
     /** The gateway through which this tenure handed out the latest attempt. */
     public long gatewayId;
 
+    /** Whether the latest attempt's hand-out awaits a commit. Its lease does not expire meanwhile. */
+    public boolean isHandOutPending;
+
     /** The attempt whose lease notice awaits a commit, or 0. */
     public int pendingNoticeAttempt;
 

@@ -1,0 +1,14 @@
+# A lease expired before its hand-out was committed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** During a store outage of 8 s, a charge with a lease of 2 s was leased and expired three times in its owner's memory, and was dead-lettered. Only its refund ran.
+
+**Cause.** A lease ran from its decision, although its hand-out leaves only after the commit.
+
+**Fix.** A lease does not expire while its hand-out is pending. If the commit took over a quarter of it, the lease starts again, and the hand-out awaits that commit too.
+It waits only once, or a slow store would never deliver a short lease.
+
+**Cost.** One more commit for a hand-out whose first was that slow.
+
+**Test.** `StoreOutageTest.startsALeaseWhenItsHandOutIsCommitted`.

@@ -10,6 +10,7 @@ import io.fenceq.core.gateway.directory.QueueDirectory.SyncPurpose;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.gateway.routing.Subrequests;
+import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
@@ -59,16 +60,35 @@ public final class QueueRequests {
     }
 
     public void getQueue(Call call, GetQueueRequest request) {
-        if (request.getOmitPartitions()) {
-            directory.lookUp(
-                    call,
-                    request.getQueue(),
-                    queue -> call.reply(Response.newBuilder()
-                            .setGetQueue(describeQueue(new QueueState(queue, List.of()))
-                                    .clearCounts())));
-        } else {
-            getQueueWithPartitions(call, request.getQueue());
-        }
+        if (request.getOmitPartitions()) getQueueWithoutPartitions(call, request.getQueue());
+        else getQueueWithPartitions(call, request.getQueue());
+    }
+
+    /** Reports only settings that are in effect, so the first read after a change copies it to the partitions. */
+    private void getQueueWithoutPartitions(Call call, String name) {
+        Consumer<QueueDescriptor> reply = queue -> call.reply(Response.newBuilder()
+                .setGetQueue(describeQueue(new QueueState(queue, List.of())).clearCounts()));
+        directory.lookUp(call, name, queue -> {
+            if (queue.getVersion() == 1 || queue.getVersion() == queue.getSynchronizedVersion()) {
+                reply.accept(queue);
+                return;
+            }
+            directory.synchronize(call, queue, SyncPurpose.COUNTS, state -> {
+                if (state.isEmpty()) {
+                    getQueueWithoutPartitions(call, name);
+                    return;
+                }
+                QueueDescriptor copied = state.get().queue();
+                var lookUp = LookUpQueue.newBuilder().setName(name).setSynchronizedVersion(copied.getVersion());
+                directory.callCatalog(
+                        call,
+                        name,
+                        ShardRequest.newBuilder()
+                                .addQueueIds(copied.getQueueId())
+                                .setLookUpQueue(lookUp),
+                        current -> reply.accept(copied));
+            });
+        });
     }
 
     private void getQueueWithPartitions(Call call, String name) {

@@ -67,7 +67,15 @@ public final class CatalogOperation extends RequestOperation {
         var row = requireQueue(lookUp.getName());
         if (isWaiting() || answerIfRepeated(lookUp.getName(), row.getValue())) return;
         QueueDescriptor queue = row.getValue();
-        if (queue != null && lookUp.getIsStaleAllowed() && row.writeSequence <= shard.tenure.getConfirmedSequence()) {
+        if (queue != null
+                && lookUp.getSynchronizedVersion() == queue.getVersion()
+                && request.getQueueIds(0) == queue.getQueueId()) {
+            row.setValue(
+                    queue.toBuilder().setSynchronizedVersion(queue.getVersion()).build());
+            replyWithQueue(row.getValue());
+        } else if (queue != null
+                && lookUp.getIsStaleAllowed()
+                && row.writeSequence <= shard.tenure.getConfirmedSequence()) {
             replyNow(ShardResponse.newBuilder().addQueues(queue));
         } else {
             replyWithQueue(queue);

@@ -1,6 +1,9 @@
 package io.fenceq.core;
 
 import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
+import static io.fenceq.protocol.v1.ErrorCode.OVERLOADED;
+import static io.fenceq.protocol.v1.ErrorCode.TASK_KEY_CONFLICT;
+import static io.fenceq.protocol.v1.ErrorCode.UNAVAILABLE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -44,10 +47,21 @@ class DeduplicationWindowTest {
     }
 
     @Test
-    void endsTheWindowDuringAnOutageInWhichShardTimeStops() {
+    void keepsTheWindowWhenTheWallClockJumpsAhead() {
+        enqueueTask("first");
+        broker.stepWallClock(3_600_000);
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    /** To the next owner, an outage looks like a wall clock that is ahead. */
+    @Test
+    void neitherDiscardsNorCreatesATaskWhileAnOutageMayHaveEndedTheWindow() {
         enqueueTask("first");
         broker.stepWallClock(300_000);
         broker.restart();
+        broker.assertFails(UNAVAILABLE, "enqueue_task {" + formatTask("second") + "}");
+        assertTrue(enqueueTask("first").getDuplicate());
+        broker.advanceMillis(300_001);
         assertFalse(enqueueTask("second").getDuplicate());
     }
 
@@ -55,6 +69,7 @@ class DeduplicationWindowTest {
     void opensAShorterWindowAfterTheWallClockEndedALongerOne() {
         enqueueTask("first");
         broker.stepWallClock(300_000);
+        broker.restoreShards(broker.takeSnapshot(), shard -> true);
         broker.call(
                 "enqueue_task {queue: 'q' task_key: 'second' payload: '' deduplication {id: 'recurring' window_millis: 1000}}");
         assertTrue(enqueueTask("repeat").getDuplicate());
@@ -88,6 +103,29 @@ class DeduplicationWindowTest {
         assertEquals(List.of("first", "second"), broker.drainTasks());
         broker.advanceMillis(300_001);
         assertFalse(enqueueTask("discarded").getDuplicate());
+    }
+
+    @Test
+    void remembersADiscardedTaskKeyWhoseRepeatHasNoDeduplication() {
+        enqueueTask("first");
+        EnqueueTaskResponse discarded = enqueueTask("discarded");
+        assertEquals(List.of("first"), broker.drainTasks());
+        String repeat =
+                "enqueue_task {queue: 'q' ordering_key: 'a' task_key: 'discarded' payload: 'payload of discarded'}";
+        assertEquals(discarded, broker.call(repeat).getEnqueueTask());
+        broker.restart();
+        assertEquals(discarded, broker.call(repeat).getEnqueueTask());
+        broker.assertFails(TASK_KEY_CONFLICT, repeat.replace("payload of", "another payload of"));
+    }
+
+    @Test
+    void answersADuplicateWhileTheDiskIsNearlyFull() {
+        enqueueTask("first");
+        broker.setSpaceLow(true);
+        assertTrue(enqueueTask("repeat").getDuplicate());
+        assertTrue(enqueueTask("repeat").getDuplicate());
+        broker.advanceMillis(300_001);
+        broker.assertFails(OVERLOADED, "enqueue_task {" + formatTask("second") + "}");
     }
 
     @Test

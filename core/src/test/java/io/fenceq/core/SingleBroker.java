@@ -70,6 +70,8 @@ final class SingleBroker implements Clock {
     private final BrokerOptions options;
     private ArrayDeque<Runnable> storeCallbacks;
     private ArrayDeque<Runnable> handOffs;
+    private final int gatewayCount;
+    private List<Gateway> gateways;
     private Gateway gateway;
     private Store store;
     private BrokerCore core;
@@ -85,8 +87,24 @@ final class SingleBroker implements Clock {
     }
 
     SingleBroker(BrokerOptions options) {
+        this(options, 1);
+    }
+
+    private SingleBroker(BrokerOptions options, int gatewayCount) {
         this.options = options;
+        this.gatewayCount = gatewayCount;
         start();
+    }
+
+    static SingleBroker createWithTwoGateways() {
+        return new SingleBroker(OPTIONS.scaleLimits(2), 2);
+    }
+
+    /** Sends the requests of {@code action} to the second gateway, so the first keeps its cached routes. */
+    void runOnOtherGateway(Runnable action) {
+        gateway = gateways.get(1);
+        action.run();
+        gateway = gateways.get(0);
     }
 
     @Override
@@ -300,16 +318,17 @@ final class SingleBroker implements Clock {
         PeerConnector peers = (member, listener) -> {
             throw new AssertionError("a single broker connected to " + member);
         };
-        gateway = core.createGateways(
-                        List.of(new GatewayThread(handOffs::add, this, peers, random, outputBudget)),
-                        (caller, request, response) -> {})
-                .get(0);
+        gateways = core.createGateways(
+                Collections.nCopies(gatewayCount, new GatewayThread(handOffs::add, this, peers, random, outputBudget)),
+                (caller, request, response) -> {});
+        gateway = gateways.get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);
     }
 
     private void runUntil(BooleanSupplier condition, long deadlineNanos) {
         while (true) {
-            long flushNanos = Math.min(gateway.flush(), core.flush());
+            long flushNanos =
+                    Math.min(gateways.stream().mapToLong(Gateway::flush).min().orElseThrow(), core.flush());
             if (!handOffs.isEmpty()) {
                 while (!handOffs.isEmpty()) handOffs.remove().run();
             } else if (!storeCallbacks.isEmpty()) {

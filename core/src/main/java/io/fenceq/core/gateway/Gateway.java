@@ -232,7 +232,7 @@ public final class Gateway implements Role {
             }
             case UPDATE_ORDERING_KEY -> taskRequests.updateOrderingKey(call, request);
             case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> taskRequests.routeByReceipt(call, request);
-            case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request.getEnqueueTasks());
+            case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request);
             case LIST_TASKS -> taskListings.listTasks(call, request.getListTasks());
             case REPAIR_TASKS -> taskListings.repairTasks(call, request.getRepairTasks());
             case CREATE_QUEUE -> queueRequests.createQueue(call, request);

@@ -89,6 +89,27 @@ public final class QueueDirectory {
         else laterWaiters.add(waiter);
     }
 
+    /** Also fails {@code call} if the queue has another ID than {@code expectedQueueId}, unless that is 0. */
+    public void resolve(Call call, String name, long expectedQueueId, Consumer<QueueRoute> onRoute) {
+        if (expectedQueueId == 0) {
+            resolve(call, name, onRoute);
+            return;
+        }
+        resolve(call, name, route -> {
+            if (route.queueId() == expectedQueueId) {
+                onRoute.accept(route);
+                return;
+            }
+            lookUp(call, name, queue -> {
+                if (queue.getQueueId() == expectedQueueId) onRoute.accept(toRoute(queue));
+                else
+                    call.fail(
+                            ErrorCode.QUEUE_NOT_FOUND,
+                            "queue=" + name + " with queueId=" + expectedQueueId + " does not exist");
+            });
+        });
+    }
+
     public @Nullable QueueRoute findCachedRoute(String name) {
         return routesByName.get(name);
     }

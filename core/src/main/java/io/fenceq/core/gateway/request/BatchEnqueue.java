@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
+import io.fenceq.core.gateway.routing.Subrequests;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -17,28 +18,51 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One batch of enqueues. The tasks of one ordering key and group form one atomic request to their owner. */
+/**
+ * One batch of enqueues. The tasks of one ordering key and group form one atomic request to their owner. Keys that share a
+ * deduplication ID also share a request, so that the owner decides their tasks in list order.
+ */
 final class BatchEnqueue {
     private static final class Task {
         final int index;
         final EnqueueTaskRequest request;
+        long expectedQueueId;
 
         @Nullable
         QueueRoute route;
 
-        Task(int index, EnqueueTaskRequest request) {
+        /** Why the task is invalid. */
+        @Nullable
+        Problem problem;
+
+        Task(int index, EnqueueTaskRequest request, long expectedQueueId) {
             this.index = index;
             this.request = request;
+            this.expectedQueueId = expectedQueueId;
         }
 
         QueueRoute getRoute() {
             return requireNonNull(route);
+        }
+
+        /** Returns the text of the ordering key, or a value that no other task has. */
+        Object getKey() {
+            return request.hasOrderingKey() ? request.getOrderingKey() : index;
+        }
+
+        int getShard() {
+            return getRoute().getShard(request.hasOrderingKey() ? request.getOrderingKey() : request.getTaskKey());
         }
     }
 
@@ -47,53 +71,142 @@ final class BatchEnqueue {
     private final Call batchCall;
     private final List<Task> batchTasks;
     private final EnqueueResult[] results;
+    /** The callbacks that await each look-up in the catalog, with the calls that its failure fails. */
+    private final Map<String, List<Waiter>> waitersByQueue = new HashMap<>();
+
     private int resultCount;
 
-    BatchEnqueue(QueueDirectory directory, RequestValidator validator, Call batchCall, EnqueueTasksRequest batch) {
+    private record Waiter(Call call, Consumer<QueueRoute> onRoute) {}
+
+    BatchEnqueue(QueueDirectory directory, RequestValidator validator, Call batchCall, Request request) {
         this.directory = directory;
         this.validator = validator;
         this.batchCall = batchCall;
+        EnqueueTasksRequest batch = request.getEnqueueTasks();
         results = new EnqueueResult[batch.getTasksCount()];
         batchTasks = new ArrayList<>(results.length);
-        for (int index = 0; index < results.length; index++) batchTasks.add(new Task(index, batch.getTasks(index)));
+        for (int index = 0; index < results.length; index++)
+            batchTasks.add(new Task(index, batch.getTasks(index), request.getExpectedQueueId()));
     }
 
     void start() {
         replyIfComplete();
-        // The group of an invalid task is unknown, so it takes all tasks with the same ordering key text with it.
-        forEachGroup(
-                batchTasks,
-                task -> task.request.hasOrderingKey() ? task.request.getOrderingKey() : task.index,
-                keyTasks -> enqueueKeyTasks(keyTasks, false));
+        Set<Object> linkedKeys = findKeysWithSharedDeduplicationId();
+        for (List<Task> tasks :
+                groupTasks(batchTasks, task -> linkedKeys.contains(task.getKey()) ? this : task.getKey())) {
+            enqueueTasks(tasks, false);
+        }
     }
 
-    /** Enqueues tasks with one ordering key text, in one request per ordering group. */
-    private void enqueueKeyTasks(List<Task> tasks, boolean isInDoubt) {
+    private Set<Object> findKeysWithSharedDeduplicationId() {
+        Map<String, Object> firstKeysById = new HashMap<>();
+        Set<Object> keys = new HashSet<>();
+        for (Task task : batchTasks) {
+            if (!task.request.hasDeduplication()) continue;
+            Object firstKey =
+                    firstKeysById.putIfAbsent(task.request.getDeduplication().getId(), task.getKey());
+            if (firstKey != null && !firstKey.equals(task.getKey())) Collections.addAll(keys, firstKey, task.getKey());
+        }
+        return keys;
+    }
+
+    /** Enqueues {@code tasks} in one request per ordering group and shard. */
+    private void enqueueTasks(List<Task> tasks, boolean isInDoubt) {
+        Subrequests.<List<Task>, Boolean>runAll(
+                groupTasks(tasks, Task::getKey),
+                (keyTasks, onEnded) -> resolveKeyTasks(keyTasks, isInDoubt, () -> onEnded.accept(true)),
+                ignored -> {
+                    List<Task> validTasks = new ArrayList<>(tasks);
+                    validTasks.removeIf(task -> results[task.index] != null);
+                    for (List<Task> group : groupTasks(
+                            validTasks, task -> List.of(task.getRoute().groupId(), task.getShard()))) {
+                        sendGroupTasks(group, isInDoubt);
+                    }
+                });
+    }
+
+    /**
+     * Gives each task of one ordering key text a route or a result. An invalid task fails the tasks of its group. If its
+     * queue does not exist, its group is unknown, so it fails all.
+     */
+    private void resolveKeyTasks(List<Task> tasks, boolean isInDoubt, Runnable onEnded) {
         Call resolution = createPart(tasks, isInDoubt);
+        resolution.addAnswerListener(onEnded);
+        boolean hasOneQueue = groupTasks(tasks, task -> task.request.getQueue()).size() == 1;
         for (Task task : tasks) {
-            Problem problem = validator.findProblem(task.request);
-            if (problem != null) {
-                resolution.fail(problem);
+            task.problem = validator.findProblem(task.request);
+            if (task.problem != null && (hasOneQueue || !RequestValidator.isQueueName(task.request.getQueue()))) {
+                resolution.fail(task.problem);
                 return;
             }
         }
-        int[] unresolvedCount = {tasks.size()};
+        Runnable onResolved = () -> {
+            for (List<Task> group : groupTasks(tasks, task -> task.getRoute().groupId())) {
+                Problem problem = findProblem(group);
+                if (problem != null) createPart(group, isInDoubt).fail(problem);
+            }
+            onEnded.run();
+        };
+        setRoutes(
+                tasks,
+                (task, onRoute) ->
+                        directory.resolve(resolution, task.request.getQueue(), task.expectedQueueId, onRoute),
+                () -> {
+                    // An owner verifies the routes of one request together. Nothing would verify a decision to separate
+                    // tasks.
+                    if (findProblem(tasks) == null
+                            && groupTasks(tasks, task -> task.getRoute().groupId())
+                                            .size()
+                                    == 1) onResolved.run();
+                    else setRoutes(tasks, (task, onRoute) -> pinCurrentQueue(resolution, task, onRoute), onResolved);
+                });
+    }
+
+    private static void setRoutes(
+            List<Task> tasks, BiConsumer<Task, Consumer<QueueRoute>> resolver, Runnable onRoutes) {
+        Subrequests.runAll(tasks, resolver, routes -> {
+            for (int i = 0; i < tasks.size(); i++) tasks.get(i).route = routes.get(i);
+            onRoutes.run();
+        });
+    }
+
+    /** Asks the catalog. A retry must find the same queue, because a later one may be in the group of another request. */
+    private void pinCurrentQueue(Call call, Task task, Consumer<QueueRoute> onRoute) {
+        String name = task.request.getQueue();
+        List<Waiter> waiters = waitersByQueue.computeIfAbsent(name, key -> new ArrayList<>());
+        waiters.add(new Waiter(call, route -> {
+            if (task.expectedQueueId == 0) task.expectedQueueId = route.queueId();
+            if (task.expectedQueueId == route.queueId()) onRoute.accept(route);
+            else QueueDirectory.failNotFound(call, name);
+        }));
+        if (waiters.size() > 1) return;
+        Call lookUp = batchCall.createPart(failure -> {
+            waitersByQueue.remove(name);
+            for (Waiter waiter : waiters) waiter.call.reply(failure);
+        });
+        directory.lookUp(lookUp, name, queue -> {
+            waitersByQueue.remove(name);
+            QueueRoute route = directory.toRoute(queue);
+            for (Waiter waiter : waiters) waiter.onRoute.accept(route);
+        });
+    }
+
+    private static @Nullable Problem findProblem(List<Task> tasks) {
         for (Task task : tasks) {
-            directory.resolve(resolution, task.request.getQueue(), route -> {
-                task.route = route;
-                if (--unresolvedCount[0] > 0) return;
-                forEachGroup(tasks, each -> each.getRoute().groupId(), group -> sendGroupTasks(group, isInDoubt));
-            });
+            if (task.problem != null) return task.problem;
         }
+        return null;
     }
 
     private void sendGroupTasks(List<Task> tasks, boolean isInDoubt) {
-        EnqueueTaskRequest first = tasks.get(0).request;
-        String key = first.hasOrderingKey() ? first.getOrderingKey() : first.getTaskKey();
-        var request = ShardRequest.newBuilder().setShard(tasks.get(0).getRoute().getShard(key));
+        Task first = tasks.get(0);
+        var request = ShardRequest.newBuilder().setShard(first.getShard());
         var batch = EnqueueTasksRequest.newBuilder();
         for (Task task : tasks) {
             task.getRoute().addQueueTo(request).addCallIds(batchCall.id + task.index);
+            // See ShardRequest.queue_ids.
+            if (!task.getKey().equals(first.getKey()))
+                request.setQueueIds(batch.getTasksCount(), -task.getRoute().queueId());
             batch.addTasks(task.request);
         }
         Call part = createPart(tasks, isInDoubt);
@@ -101,7 +214,7 @@ final class BatchEnqueue {
                 part,
                 Lists.transform(tasks, task -> task.request.getQueue()),
                 request.setRequest(Request.newBuilder().setEnqueueTasks(batch)),
-                () -> enqueueKeyTasks(tasks, part.isInDoubt),
+                () -> enqueueTasks(tasks, part.isInDoubt),
                 response -> part.reply(response.getResponse()));
     }
 
@@ -128,16 +241,13 @@ final class BatchEnqueue {
                 .setEnqueueTasks(EnqueueTasksResponse.newBuilder().addAllResults(Arrays.asList(results))));
     }
 
-    /** Visits the groups in the order of their first tasks. */
-    private static void forEachGroup(List<Task> tasks, Function<Task, Object> toGroup, Consumer<List<Task>> action) {
-        if (tasks.size() == 1) {
-            action.accept(tasks);
-            return;
-        }
+    /** Returns the groups in the order of their first tasks. */
+    private static List<List<Task>> groupTasks(List<Task> tasks, Function<Task, Object> toGroup) {
+        if (tasks.size() == 1) return List.of(tasks);
         Map<Object, List<Task>> groups = Maps.newLinkedHashMapWithExpectedSize(tasks.size());
         for (Task task : tasks)
             groups.computeIfAbsent(toGroup.apply(task), key -> new ArrayList<>(1))
                     .add(task);
-        groups.values().forEach(action);
+        return List.copyOf(groups.values());
     }
 }

@@ -181,6 +181,7 @@ public final class QueueRequests {
         TaskCounts.Builder counts = TaskCounts.newBuilder();
         Queue.Builder result = Queue.newBuilder()
                 .setQueue(queue.getName())
+                .setQueueId(queue.getQueueId())
                 .setOrderingGroup(queue.getGroup().getName())
                 .setPartitionCount(queue.getGroup().getPartitionCount())
                 // A queue of an earlier release lacks the newer settings.

@@ -91,6 +91,10 @@ public final class RequestValidator {
         });
     }
 
+    static boolean isQueueName(String name) {
+        return runChecks(() -> checkName("queue", name)) == null;
+    }
+
     private static @Nullable Problem runChecks(Runnable checks) {
         try {
             checks.run();
@@ -102,6 +106,12 @@ public final class RequestValidator {
 
     private void checkRequest(Request request) {
         checkLength("requestId", Changes.getRequestId(request), MAX_KEY_BYTES);
+        if (request.getExpectedQueueId() != 0
+                && !request.hasEnqueueTask()
+                && !request.hasEnqueueTasks()
+                && !request.hasLeaseTasks()) {
+            throw new InvalidRequestException("expectedQueueId applies only to enqueues and polls");
+        }
         switch (request.getOperationCase()) {
             case ENQUEUE_TASK -> checkTask(request.getEnqueueTask());
             case ENQUEUE_TASKS -> {
@@ -229,6 +239,7 @@ public final class RequestValidator {
         if (task.hasDeduplication()) {
             var deduplication = task.getDeduplication();
             checkKey("deduplication.id", deduplication.getId());
+            checkLength("deduplication.alternateId", deduplication.getAlternateId(), MAX_KEY_BYTES);
             checkRange("deduplication.windowMillis", deduplication.getWindowMillis(), 1, MAX_DELAY_MILLIS);
         }
         if (task.hasScheduleAt()) {

@@ -9,7 +9,6 @@ import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
@@ -38,6 +37,7 @@ public final class TaskRequests {
         directory.resolve(
                 call,
                 queue,
+                request.getExpectedQueueId(),
                 route -> directory.callPartition(
                         call,
                         List.of(queue),
@@ -122,7 +122,7 @@ public final class TaskRequests {
         return ShardRequest.newBuilder().setShard(shard).addCallIds(call.id).setRequest(request);
     }
 
-    public void enqueueTasks(Call call, EnqueueTasksRequest batch) {
-        new BatchEnqueue(directory, validator, call, batch).start();
+    public void enqueueTasks(Call call, Request request) {
+        new BatchEnqueue(directory, validator, call, request).start();
     }
 }

@@ -93,7 +93,8 @@ public final class Partitions {
 
     void removePartition(QueuePartition partition) {
         partitionsByQueueId.remove(partition.getQueueId());
-        if (partition.isStoredAtFirstVersion() && !partition.isResident) idleRecords.addRecord(partition);
+        if (partition.isStoredAtFirstVersion() && !partition.isResident && !partition.hasDiscardedTaskKeys())
+            idleRecords.addRecord(partition);
         listener.onPartitionRemoved(partition);
     }
 

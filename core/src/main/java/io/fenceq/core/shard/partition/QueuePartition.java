@@ -32,6 +32,8 @@ public final class QueuePartition extends Row {
 
     final Partitions partitions;
 
+    private boolean hasDiscardedTaskKeys;
+
     /** Maintained by {@link ResidentPartitions}. */
     boolean isResident;
 
@@ -90,6 +92,16 @@ public final class QueuePartition extends Row {
     public void recordRetriedFailure(int failureCount) {
         if (recentFailures == null) recentFailures = new RecentFailures();
         recentFailures.recordFailure(failureCount, storage.context.getNanos());
+    }
+
+    public boolean hasDiscardedTaskKeys() {
+        return hasDiscardedTaskKeys;
+    }
+
+    public void recordDiscardedTaskKey() {
+        if (hasDiscardedTaskKeys) return;
+        hasDiscardedTaskKeys = true;
+        markChanged();
     }
 
     public QueueDescriptor getDescriptor() {
@@ -201,6 +213,7 @@ public final class QueuePartition extends Row {
         counters.decode(record);
         readyTasks.decode(record);
         sharedDelay.hasOutdatedDelays = record.getHasOutdatedDelays();
+        hasDiscardedTaskKeys = record.getHasDiscardedTaskKeys();
         countedTotals = computeTotals();
     }
 
@@ -220,7 +233,9 @@ public final class QueuePartition extends Row {
             mutations.put(descriptorKey, descriptor.toByteArray(), Mutations.NEVER_EXPIRES);
             storedVersion = descriptor.getVersion();
         }
-        var record = PartitionRecord.newBuilder().setHasOutdatedDelays(sharedDelay.hasOutdatedDelays);
+        var record = PartitionRecord.newBuilder()
+                .setHasOutdatedDelays(sharedDelay.hasOutdatedDelays)
+                .setHasDiscardedTaskKeys(hasDiscardedTaskKeys);
         counters.encode(record);
         readyTasks.encode(record);
         storage.resources.rowEncoder.putRow(mutations, recordKey, record.build()::writeTo);

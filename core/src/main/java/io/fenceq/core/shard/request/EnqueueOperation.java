@@ -16,34 +16,61 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.OriginalTask;
+import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Enqueues one task, or several tasks of one ordering key atomically. */
+/** Enqueues tasks in list order, and those of one ordering key atomically. */
 final class EnqueueOperation extends RequestOperation {
-    private record Item(
-            EnqueueTaskRequest request,
-            QueuePartition partition,
-            TaskRow task,
-            long contentDigest,
-            int callId,
-            @Nullable DeduplicationRow deduplication,
-            @Nullable DeduplicationRow discardedTaskKey) {}
+    private final class Item {
+        final EnqueueTaskRequest request;
+        final QueuePartition partition;
+        final TaskRow task;
+        final ByteString keyRow;
+        final long contentDigest;
+        final int callId;
+        final @Nullable DeduplicationRow deduplication;
+        final @Nullable DeduplicationRow alternateDeduplication;
+
+        @Nullable
+        DeduplicationRow discardedTaskKey;
+
+        @Nullable
+        Problem refusal;
+
+        /** Requires the task's rows. */
+        Item(EnqueueTaskRequest request, long queueId, long groupId, int callId) {
+            RowKeys rowKeys = shard.resources.rowKeys;
+            this.request = request;
+            this.callId = callId;
+            partition = requirePartition(queueId);
+            task = requireTask(rowKeys.forTask(queueId, request.getTaskKey()));
+            contentDigest = rowKeys.digestContent(request.getOrderingKey(), request.getPayload());
+            deduplication = requireWindow(queueId, request.getDeduplication().getId());
+            alternateDeduplication =
+                    requireWindow(queueId, request.getDeduplication().getAlternateId());
+            keyRow = request.hasOrderingKey()
+                    ? requireKey(rowKeys.forOrderingKey(groupId, request.getOrderingKey())).key
+                    : ByteString.EMPTY;
+        }
+    }
 
     private final List<EnqueueTaskRequest> tasks;
     private final List<Item> items;
-    private ByteString keyRow = ByteString.EMPTY;
+    private boolean hasDeduplication;
 
     EnqueueOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         super(shard, request, responder);
@@ -61,43 +88,43 @@ final class EnqueueOperation extends RequestOperation {
     }
 
     private void requireRows() {
-        RowKeys rowKeys = shard.resources.rowKeys;
         for (int i = 0; i < tasks.size(); i++) {
-            EnqueueTaskRequest task = tasks.get(i);
-            QueuePartition partition = requirePartition(request.getQueueIds(i));
             items.add(new Item(
-                    task,
-                    partition,
-                    requireTask(rowKeys.forTask(partition.getQueueId(), task.getTaskKey())),
-                    rowKeys.digestContent(task.getOrderingKey(), task.getPayload()),
-                    request.getCallIds(i),
-                    task.hasDeduplication()
-                            ? requireDeduplication(rowKeys.forDeduplication(
-                                    partition.getQueueId(),
-                                    task.getDeduplication().getId()))
-                            : null,
-                    task.hasDeduplication()
-                            ? requireDeduplication(
-                                    rowKeys.forDiscardedTaskKey(partition.getQueueId(), task.getTaskKey()))
-                            : null));
+                    tasks.get(i), Math.abs(request.getQueueIds(i)), request.getGroupId(), request.getCallIds(i)));
+            hasDeduplication |= tasks.get(i).hasDeduplication();
         }
-        if (tasks.get(0).hasOrderingKey()) {
+        requireDiscardedTaskKeys();
+    }
 
-            keyRow = requireKey(rowKeys.forOrderingKey(
-                            request.getGroupId(), tasks.get(0).getOrderingKey()))
-                    .key;
+    private @Nullable DeduplicationRow requireWindow(long queueId, String deduplicationId) {
+        return deduplicationId.isEmpty()
+                ? null
+                : requireDeduplication(shard.resources.rowKeys.forDeduplication(queueId, deduplicationId));
+    }
+
+    /** A partition that has never discarded a task key is spared these reads. */
+    private void requireDiscardedTaskKeys() {
+        for (Item item : items) {
+            if (item.discardedTaskKey == null && (hasDeduplication || item.partition.hasDiscardedTaskKeys())) {
+                item.discardedTaskKey = requireDeduplication(shard.resources.rowKeys.forDiscardedTaskKey(
+                        item.partition.getQueueId(), item.request.getTaskKey()));
+            }
         }
     }
 
     @Override
     public void run() {
-        if (!checkPartitions() || !checkTransitTime() || !checkTaskKeys()) return;
+        requireDiscardedTaskKeys();
+        if (isWaiting() || !checkPartitions() || !checkTransitTime() || !checkTaskKeys()) return;
         if (request.getRequest().hasEnqueueTask()) {
             replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
         } else {
             var results = EnqueueTasksResponse.newBuilder();
-            for (Item item : items)
-                results.addResults(EnqueueResult.newBuilder().setTask(enqueue(item)));
+            for (Item item : items) {
+                var result = EnqueueResult.newBuilder();
+                results.addResults(
+                        item.refusal == null ? result.setTask(enqueue(item)) : result.setProblem(item.refusal));
+            }
             replyAfterCommit(Response.newBuilder().setEnqueueTasks(results));
         }
     }
@@ -135,45 +162,94 @@ final class EnqueueOperation extends RequestOperation {
         return true;
     }
 
+    /** Refuses each task that cannot be applied, with all of its ordering key. Answers, and returns false, if none is left. */
     private boolean checkTaskKeys() {
         Map<ByteString, Long> newDigests = items.size() == 1 ? Map.of() : new HashMap<>();
-        boolean hasNewTask = false;
         for (Item item : items) {
             long expectedDigest = item.contentDigest;
+            DeduplicationRecord discard = findDiscard(item);
             if (item.task.exists()) {
                 expectedDigest = item.task.record.contentDigest;
-            } else {
-                hasNewTask = true;
-                if (items.size() > 1) {
-                    expectedDigest =
-                            requireNonNull(newDigests.computeIfAbsent(item.task.key, key -> item.contentDigest));
-                }
+            } else if (discard != null && discard.hasContentDigest()) {
+                expectedDigest = discard.getContentDigest();
+            } else if (items.size() > 1) {
+                expectedDigest = requireNonNull(newDigests.computeIfAbsent(item.task.key, key -> item.contentDigest));
             }
             if (expectedDigest != item.contentDigest) {
-                failAfterCommit(
+                refuseKey(
+                        item,
                         ErrorCode.TASK_KEY_CONFLICT,
                         "taskKey=" + item.request.getTaskKey() + " is in use in partition=" + item.partition.getIndex()
                                 + " of queue=" + item.request.getQueue() + " with another payload or orderingKey");
-                return false;
             }
         }
-        if (hasNewTask && shard.resources.pipelines.isSpaceLow(shard.getId())) {
-            shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
-            failNow(ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
-            return false;
+        for (Item item : items) {
+            if (item.refusal == null && !item.task.exists() && findDiscard(item) == null) checkNewTaskKey(item);
         }
-        return true;
+        Problem refusal = items.get(0).refusal;
+        if (refusal == null || !items.stream().allMatch(item -> Objects.equals(refusal, item.refusal))) return true;
+        if (refusal.getRetryable()) failNow(refusal.getCode(), refusal.getDetail());
+        else failAfterCommit(refusal.getCode(), refusal.getDetail());
+        return false;
+    }
+
+    private void checkNewTaskKey(Item item) {
+        DeduplicationRow window = findOpenWindow(item);
+        if (window == null && shard.resources.pipelines.isSpaceLow(shard.getId())) {
+            shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
+            refuseKey(
+                    item, ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
+        } else if (window != null && window.mayHaveEnded()) {
+            // Discarding the task could lose it, and creating it could duplicate the first.
+            refuseKey(
+                    item,
+                    ErrorCode.UNAVAILABLE,
+                    "the window of deduplication.id="
+                            + item.request.getDeduplication().getId()
+                            + " has ended on the wall clock only, after an outage or a clock error; retry in "
+                            + (window.record.getShardDeadlineMillis() - shard.tenure.getShardTimeMillis()) + " ms");
+        }
+    }
+
+    private void refuseKey(Item cause, ErrorCode code, String detail) {
+        if (cause.refusal != null) return;
+        cause.refusal = Problems.create(code, detail);
+        if (cause.keyRow.isEmpty()) return;
+        for (Item item : items) {
+            if (item.keyRow.equals(cause.keyRow)) item.refusal = cause.refusal;
+        }
+    }
+
+    /** Returns the answer that the task key got when a deduplication ID discarded it, or null if none did. */
+    private static @Nullable DeduplicationRecord findDiscard(Item item) {
+        return item.discardedTaskKey != null && item.discardedTaskKey.isWindowOpen()
+                ? item.discardedTaskKey.record
+                : null;
+    }
+
+    private @Nullable DeduplicationRow findOpenWindow(Item item) {
+        DeduplicationRow alternate = item.alternateDeduplication;
+        if (alternate != null
+                && isOpen(alternate)
+                && alternate.record.getKeyRow().equals(item.keyRow)) return alternate;
+        return item.deduplication != null && isOpen(item.deduplication) ? item.deduplication : null;
+    }
+
+    /** A restore continues the shard time of its backup, and requires a correct wall clock. */
+    private boolean isOpen(DeduplicationRow window) {
+        return window.isWindowOpen() && !(window.mayHaveEnded() && shard.dataLoss.isBeforeLoss(window.getEpoch()));
     }
 
     /** Returns the task that stands for {@code item}, whose task key has no task of its own, or null if none does. */
     private @Nullable DeduplicationRecord discardIfDuplicate(Item item) {
-        if (item.deduplication == null || item.discardedTaskKey == null) return null;
-        if (!item.discardedTaskKey.isWindowOpen()) {
-            if (!item.deduplication.isWindowOpen()) return null;
-            item.discardedTaskKey.recordDiscard(
-                    item.deduplication, shard.lifecycle.getRetentionEndMillis(item.partition));
-        }
-        return item.discardedTaskKey.record;
+        DeduplicationRecord discard = findDiscard(item);
+        DeduplicationRow window = findOpenWindow(item);
+        if (discard != null || window == null) return discard;
+        DeduplicationRow discardedTaskKey = requireNonNull(item.discardedTaskKey);
+        discardedTaskKey.recordDiscard(
+                window, item.contentDigest, shard.lifecycle.getRetentionEndMillis(item.partition));
+        item.partition.recordDiscardedTaskKey();
+        return discardedTaskKey.record;
     }
 
     private EnqueueTaskResponse enqueue(Item item) {
@@ -194,7 +270,7 @@ final class EnqueueOperation extends RequestOperation {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
         } else if (!isApplied) {
             shard.lifecycle.createTask(
-                    item.task, item.partition, item.request, item.contentDigest, keyRow, item.callId);
+                    item.task, item.partition, item.request, item.contentDigest, item.keyRow, item.callId);
             if (deduplication != null) {
                 deduplication.openWindow(
                         item.task, item.request.getDeduplication().getWindowMillis());

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.row;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.DeduplicationRecord;
 import io.fenceq.core.shard.storage.Row;
@@ -21,31 +22,44 @@ public final class DeduplicationRow extends Row {
         super(storage, key);
     }
 
-    /**
-     * A window that is too long discards a new task, so either clock ends it: shard time stops while the shard has no
-     * owner, and the wall clock can be set back.
-     */
+    /** Shard time never runs ahead, so no clock error ends a window early. */
     public boolean isWindowOpen() {
-        return storage.tenure.getShardTimeMillis() < record.getShardDeadlineMillis()
-                && storage.context.getWallMillis() < record.getWallDeadlineMillis();
+        return storage.tenure.getShardTimeMillis() < record.getShardDeadlineMillis();
+    }
+
+    /** Returns the epoch in which the window was opened. */
+    public long getEpoch() {
+        return record.getTaskId() / BrokerOptions.MAX_ID_BLOCK_SIZE;
+    }
+
+    /**
+     * Returns whether an open window may have ended while the shard had no owner, when shard time stops. It has not if the
+     * wall clock is wrong.
+     */
+    public boolean mayHaveEnded() {
+        return getEpoch() < storage.tenure.getTenureEpoch()
+                && storage.context.getWallMillis() >= record.getWallDeadlineMillis();
     }
 
     public void openWindow(TaskRow task, long windowMillis) {
         replaceRecord(DeduplicationRecord.newBuilder()
                 .setTaskId(task.record.taskId)
                 .setTaskKey(task.record.taskKey)
+                .setKeyRow(task.record.keyRow)
                 .setShardDeadlineMillis(storage.tenure.getShardTimeMillis() + windowMillis)
                 .setWallDeadlineMillis(storage.context.getWallMillis() + windowMillis));
     }
 
     /** Makes repeats of a discarded task key get the same answer, even if {@code window} has ended or recurred. */
-    public void recordDiscard(DeduplicationRow window, long retentionEndMillis) {
+    public void recordDiscard(DeduplicationRow window, long contentDigest, long retentionEndMillis) {
         replaceRecord(window.record.toBuilder()
+                .clearKeyRow()
+                .setContentDigest(contentDigest)
                 .setShardDeadlineMillis(retentionEndMillis)
                 .setWallDeadlineMillis(Long.MAX_VALUE));
     }
 
-    /** The wall clock can end a window before its row expires, and the store needs the row until then. */
+    /** After a restore, the wall clock can end a window before its row expires, and the store needs the row until then. */
     private void replaceRecord(DeduplicationRecord.Builder next) {
         long expiryMillis = getExpiryMillis();
         record = next.setMinExpiryMillis(expiryMillis > next.getShardDeadlineMillis() ? expiryMillis : 0)

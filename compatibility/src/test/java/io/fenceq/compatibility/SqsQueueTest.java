@@ -243,10 +243,6 @@ class SqsQueueTest extends SqsTestBase {
         return message;
     }
 
-    private void setAttributes(String url, Map<String, String> attributes) {
-        sqs.setQueueAttributes(request -> request.queueUrl(url).attributesWithStrings(attributes));
-    }
-
     private static String formatPolicy(String targetStem) {
         return "{\"maxReceiveCount\": \"2\", \"deadLetterTargetArn\": \"arn:aws:sqs:eu-west-1:1:" + targetStem
                 + ".fifo\"}";

@@ -70,6 +70,16 @@ abstract class SqsTestBase {
                 .attributesAsStrings();
     }
 
+    void setAttributes(String url, Map<String, String> attributes) {
+        sqs.setQueueAttributes(request -> request.queueUrl(url).attributesWithStrings(attributes));
+    }
+
+    /** {@code body} is JSON that is written with single quotes. */
+    void callNativeApi(String method, String target, String body) throws Exception {
+        var response = cluster.sendRequest(method, target, body.replace('\'', '"'));
+        assertEquals(200, response.statusCode(), response.body());
+    }
+
     SendMessageResponse sendMessage(String url, String groupId, String deduplicationId, String body) {
         return sqs.sendMessage(request -> request.queueUrl(url)
                 .messageGroupId(groupId)

@@ -27,12 +27,9 @@ record MessageKey(String messageId, String deduplicationId) {
     static MessageKey readKey(LeasedTask task) {
         String taskKey = task.getTaskKey();
         return isMessageKey(taskKey)
-                ? new MessageKey(parseMessageId(taskKey), taskKey.substring(SEPARATOR_INDEX + 1))
+                ? new MessageKey(
+                        taskKey.substring(PREFIX.length(), SEPARATOR_INDEX), taskKey.substring(SEPARATOR_INDEX + 1))
                 : new MessageKey(deriveMessageId(formatIdentity(task)), taskKey);
-    }
-
-    static String parseMessageId(String taskKey) {
-        return isMessageKey(taskKey) ? taskKey.substring(PREFIX.length(), SEPARATOR_INDEX) : deriveMessageId(taskKey);
     }
 
     String formatTaskKey() {
@@ -48,8 +45,9 @@ record MessageKey(String messageId, String deduplicationId) {
         return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
     }
 
-    /** Includes the queue's ID, because a queue that is deleted and created again can repeat task IDs. */
+    /** Includes the queue's ID, because a queue that is deleted and created again can repeat task IDs. The steps of a task share its ID, and each is a message of its own. */
     private static String formatIdentity(LeasedTask task) {
-        return task.getQueue() + "/" + task.getQueueId() + "/" + task.getPartition() + "/" + task.getTaskId();
+        return task.getQueue() + "/" + task.getQueueId() + "/" + task.getPartition() + "/" + task.getTaskId()
+                + (task.hasStep() ? "/" + task.getStep() : "");
     }
 }

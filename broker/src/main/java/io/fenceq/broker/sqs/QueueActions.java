@@ -79,7 +79,7 @@ final class QueueActions {
                         : completedFuture(SqsCall.checkResponse(response).getCreateQueue()))
                 .thenApply(queue -> {
                     checkSameAttributes(queue, attributes);
-                    configs.updateConfig(queue);
+                    configs.removeConfig(name);
                     return Map.of("QueueUrl", call.formatQueueUrl(name));
                 });
     }
@@ -170,7 +170,7 @@ final class QueueActions {
     private CompletableFuture<Object> updateQueue(SqsCall call, UpdateQueueRequest.Builder update) {
         update.setRequestId(call.getInvocationId());
         return call.executeRequest(Request.newBuilder().setUpdateQueue(update)).thenApply(response -> {
-            configs.updateConfig(response.getUpdateQueue());
+            configs.removeConfig(update.getQueue());
             return Map.of();
         });
     }

@@ -1,11 +1,15 @@
 package io.fenceq.broker.sqs;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fenceq.protocol.v1.Queue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Caches the attributes that sending and receiving need. Thread-safe. */
@@ -17,6 +21,7 @@ final class QueueConfigs {
 
     record QueueConfig(
             String queue,
+            long queueId,
             boolean hasContentBasedDeduplication,
             boolean hasMessageGroupScope,
             int delaySeconds,
@@ -28,6 +33,7 @@ final class QueueConfigs {
             String policy = attributes.get(QueueAttributes.REDRIVE_POLICY);
             return new QueueConfig(
                     queue.getQueue(),
+                    queue.getQueueId(),
                     Boolean.parseBoolean(attributes.get(QueueAttributes.CONTENT_BASED_DEDUPLICATION)),
                     QueueAttributes.MESSAGE_GROUP_SCOPE.equals(attributes.get(QueueAttributes.DEDUPLICATION_SCOPE)),
                     QueueAttributes.getInteger(attributes, QueueAttributes.DELAY_SECONDS),
@@ -37,25 +43,56 @@ final class QueueConfigs {
         }
     }
 
-    private final Cache<String, QueueConfig> configsByQueue = CacheBuilder.newBuilder()
+    /** {@code config} was current at some time after {@code readNanos}. Null keeps an earlier read from being cached. */
+    private record CachedConfig(@Nullable QueueConfig config, long readNanos) {}
+
+    private final Cache<String, CachedConfig> configsByQueue = CacheBuilder.newBuilder()
             .maximumSize(MAX_QUEUE_COUNT)
             .expireAfterWrite(TIME_TO_LIVE)
             .build();
 
-    CompletableFuture<QueueConfig> getConfig(SqsCall call, String queue) {
-        QueueConfig config = configsByQueue.getIfPresent(queue);
-        return config != null
-                ? CompletableFuture.completedFuture(config)
-                : call.getQueue(queue).thenApply(this::updateConfig);
+    /**
+     * Runs {@code action} with the queue's configuration. A cached one may be that of a deleted queue, so the action must make
+     * its effects depend on {@link QueueConfig#queueId}. If it is refused, and the name has another queue by now, it runs again.
+     */
+    <T> CompletableFuture<T> runWithConfig(
+            SqsCall call, String queue, Function<QueueConfig, CompletableFuture<T>> action) {
+        return getConfig(call, queue)
+                .thenCompose(config -> completedFuture(config)
+                        .thenCompose(action)
+                        .exceptionallyCompose(failure -> {
+                            if (SqsException.unwrapFailure(failure).error.isRetryable()) return failedFuture(failure);
+                            return loadConfig(call, queue)
+                                    .thenCompose(current -> current.queueId == config.queueId
+                                            ? failedFuture(failure)
+                                            : runWithConfig(call, queue, action));
+                        }));
     }
 
-    QueueConfig updateConfig(Queue queue) {
-        QueueConfig config = QueueConfig.readConfig(queue);
-        configsByQueue.put(queue.getQueue(), config);
-        return config;
+    CompletableFuture<QueueConfig> getConfig(SqsCall call, String queue) {
+        CachedConfig cached = configsByQueue.getIfPresent(queue);
+        return cached != null && cached.config != null && System.nanoTime() - cached.readNanos < TIME_TO_LIVE.toNanos()
+                ? completedFuture(cached.config)
+                : loadConfig(call, queue);
+    }
+
+    /** Returns the current configuration. */
+    CompletableFuture<QueueConfig> loadConfig(SqsCall call, String queue) {
+        long readNanos = System.nanoTime();
+        return call.lookUpQueue(queue).thenApply(description -> {
+            QueueConfig config = QueueConfig.readConfig(description);
+            cacheIfLatest(queue, new CachedConfig(config, readNanos));
+            return config;
+        });
+    }
+
+    private void cacheIfLatest(String queue, CachedConfig entry) {
+        configsByQueue
+                .asMap()
+                .merge(queue, entry, (cached, next) -> next.readNanos - cached.readNanos >= 0 ? next : cached);
     }
 
     void removeConfig(String queue) {
-        configsByQueue.invalidate(queue);
+        cacheIfLatest(queue, new CachedConfig(null, System.nanoTime()));
     }
 }

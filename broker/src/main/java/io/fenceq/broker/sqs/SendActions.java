@@ -18,6 +18,7 @@ import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksRequest;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.time.Duration;
@@ -32,12 +33,21 @@ final class SendActions {
 
     /** A valid message. {@code byteCount} is its size as SQS counts it. */
     private record PendingMessage(SendEntry entry, EnqueueTaskRequest task, String bodyDigest, int byteCount) {
-        SendResult createResult(EnqueueTaskResponse response) {
+        SendResult createResult(QueueConfig config, EnqueueTaskResponse response) {
             // The SDKs compare the digests with their request, so a duplicate does not get those of the original.
             return new SendResult(
                     entry.id(),
-                    MessageKey.parseMessageId(
-                            response.hasOriginal() ? response.getOriginal().getTaskKey() : task.getTaskKey()),
+                    MessageKey.readKey(LeasedTask.newBuilder()
+                                    .setQueue(config.queue())
+                                    .setQueueId(config.queueId())
+                                    .setPartition(response.getPartition())
+                                    .setTaskId(response.getTaskId())
+                                    .setTaskKey(
+                                            response.hasOriginal()
+                                                    ? response.getOriginal().getTaskKey()
+                                                    : task.getTaskKey())
+                                    .build())
+                            .messageId(),
                     ReceivedMessages.formatSequenceNumber(response.getTaskId()),
                     bodyDigest,
                     MessageContent.digestAttributes(requireNonNullElse(entry.messageAttributes(), Map.of())),
@@ -52,21 +62,25 @@ final class SendActions {
     }
 
     CompletableFuture<?> sendMessage(SqsCall call, SendEntry input) {
-        return configs.getConfig(call, SqsNames.parseQueueUrl(input.queueUrl())).thenCompose(config -> {
+        return configs.runWithConfig(call, SqsNames.parseQueueUrl(input.queueUrl()), config -> {
             PendingMessage message = prepareMessage(config, input);
-            return call.executeRequest(Request.newBuilder().setEnqueueTask(message.task))
-                    .thenApply(response -> message.createResult(response.getEnqueueTask()));
+            return call.executeRequest(Request.newBuilder()
+                            .setExpectedQueueId(config.queueId())
+                            .setEnqueueTask(message.task))
+                    .thenApply(response -> message.createResult(config, response.getEnqueueTask()));
         });
     }
 
     CompletableFuture<?> sendBatch(SqsCall call, BatchInput<SendEntry> input) {
         List<SendEntry> entries = Batches.checkEntries(input);
-        return configs.getConfig(call, SqsNames.parseQueueUrl(input.queueUrl()))
-                .thenCompose(config -> new SendBatch(config).sendEntries(call, entries));
+        return configs.runWithConfig(
+                call,
+                SqsNames.parseQueueUrl(input.queueUrl()),
+                config -> new SendBatch(config).sendEntries(call, entries));
     }
 
     /** The valid entries become one native batch, which commits the messages of a group atomically and in order. */
-    private static final class SendBatch {
+    private final class SendBatch {
         private final QueueConfig config;
         private final EnqueueTasksRequest.Builder tasks = EnqueueTasksRequest.newBuilder();
         private final CompletableFuture<Response> response = new CompletableFuture<>();
@@ -83,8 +97,16 @@ final class SendActions {
                         SqsError.BATCH_REQUEST_TOO_LONG,
                         "the messages have " + byteCount + " bytes; the limit is " + QueueAttributes.MAX_MESSAGE_BYTES);
             }
-            if (tasks.getTasksCount() == 0) return result;
-            return call.executeRequest(Request.newBuilder().setEnqueueTasks(tasks))
+            if (tasks.getTasksCount() == 0) {
+                // No enqueue verifies that the entries were refused by the attributes of the present queue.
+                return configs.loadConfig(call, config.queue())
+                        .thenCompose(current -> current.queueId() == config.queueId()
+                                ? result
+                                : new SendBatch(current).sendEntries(call, entries));
+            }
+            return call.executeRequest(Request.newBuilder()
+                            .setExpectedQueueId(config.queueId())
+                            .setEnqueueTasks(tasks))
                     .thenCompose(enqueued -> {
                         response.complete(enqueued);
                         return result;
@@ -99,7 +121,7 @@ final class SendActions {
             return response.thenApply(enqueued -> {
                 EnqueueResult result = enqueued.getEnqueueTasks().getResults(index);
                 if (result.hasProblem()) throw SqsException.convertProblem(result.getProblem());
-                return message.createResult(result.getTask());
+                return message.createResult(config, result.getTask());
             });
         }
     }
@@ -127,12 +149,20 @@ final class SendActions {
                 .setPayload(UnsafeByteOperations.unsafeWrap(body))
                 .setDelayMillis(config.delaySeconds() * 1000L)
                 .setUseSharedDelay(true)
-                .setDeduplication(Deduplication.newBuilder()
-                        // Neither ID can contain a space.
-                        .setId(config.hasMessageGroupScope() ? groupId + " " + deduplicationId : deduplicationId)
-                        .setWindowMillis(DEDUPLICATION_WINDOW.toMillis()));
+                .setDeduplication(createDeduplication(config, groupId, deduplicationId));
         if (!headers.isEmpty()) task.putAllHeaders(headers);
         return new PendingMessage(entry, task.build(), MessageContent.digestBody(body), byteCount);
+    }
+
+    /** The ID of the other scope finds a message that was sent before DeduplicationScope changed. */
+    private static Deduplication.Builder createDeduplication(
+            QueueConfig config, String groupId, String deduplicationId) {
+        // Neither ID can contain a space.
+        String groupScopeId = groupId + " " + deduplicationId;
+        return Deduplication.newBuilder()
+                .setId(config.hasMessageGroupScope() ? groupScopeId : deduplicationId)
+                .setAlternateId(config.hasMessageGroupScope() ? deduplicationId : groupScopeId)
+                .setWindowMillis(DEDUPLICATION_WINDOW.toMillis());
     }
 
     private static String getDeduplicationId(QueueConfig config, SendEntry entry, byte[] body) {

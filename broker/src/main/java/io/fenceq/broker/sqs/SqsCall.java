@@ -37,6 +37,14 @@ final class SqsCall {
                 .thenApply(Response::getGetQueue);
     }
 
+    /** Like {@link #getQueue}, but without counts, so it asks only the catalog. */
+    CompletableFuture<Queue> lookUpQueue(String queue) {
+        return executeRequest(Request.newBuilder()
+                        .setGetQueue(
+                                GetQueueRequest.newBuilder().setQueue(queue).setOmitPartitions(true)))
+                .thenApply(Response::getGetQueue);
+    }
+
     /** Returns the ID that an AWS SDK sends with every try of one call, or the empty string. */
     String getInvocationId() {
         return Strings.nullToEmpty(exchange.findHeader("amz-sdk-invocation-id"));

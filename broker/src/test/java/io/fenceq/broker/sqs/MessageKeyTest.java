@@ -1,0 +1,43 @@
+package io.fenceq.broker.sqs;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MessageKeyTest {
+    private static final LeasedTask FIRST_STEP = LeasedTask.newBuilder()
+            .setQueue("q.fifo")
+            .setQueueId(7)
+            .setTaskId(9)
+            .setTaskKey("charge")
+            .build();
+    private static final List<LeasedTask> STEPS = List.of(FIRST_STEP, createStep(2), createStep(3));
+
+    @Test
+    void givesEachStepAMessageIdOfItsOwn() {
+        assertEquals(
+                3,
+                STEPS.stream()
+                        .map(step -> MessageKey.readKey(step).messageId())
+                        .distinct()
+                        .count());
+    }
+
+    @Test
+    void givesEachStepADeadLetterKeyOfItsOwn() {
+        assertEquals(
+                List.of("q.fifo/7/0/9", "q.fifo/7/0/9/2", "q.fifo/7/0/9/3"),
+                STEPS.stream()
+                        .map(step -> MessageKey.createDeadLetterKey(step).deduplicationId())
+                        .toList());
+    }
+
+    private static LeasedTask createStep(int step) {
+        return FIRST_STEP.toBuilder()
+                .setStep(step)
+                .setTaskKey("fenceq:q.fifo/step-" + step + "/q.fifo/charge")
+                .build();
+    }
+}

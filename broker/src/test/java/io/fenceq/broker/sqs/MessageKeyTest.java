@@ -1,6 +1,7 @@
 package io.fenceq.broker.sqs;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.fenceq.protocol.v1.LeasedTask;
 import java.util.List;
@@ -32,6 +33,15 @@ class MessageKeyTest {
                 STEPS.stream()
                         .map(step -> MessageKey.createDeadLetterKey(step).deduplicationId())
                         .toList());
+    }
+
+    @Test
+    void distinguishesEqualTaskIdsOfAQueueThatWasCreatedAgain() {
+        LeasedTask later = FIRST_STEP.toBuilder().setQueueId(8).build();
+        assertNotEquals(
+                MessageKey.readKey(FIRST_STEP).messageId(),
+                MessageKey.readKey(later).messageId());
+        assertEquals("q.fifo/8/0/9", MessageKey.createDeadLetterKey(later).deduplicationId());
     }
 
     private static LeasedTask createStep(int step) {

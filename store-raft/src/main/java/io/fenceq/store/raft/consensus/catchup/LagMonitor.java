@@ -57,7 +57,11 @@ public final class LagMonitor {
     }
 
     private static @Nullable GroupStatus findLeader(GroupStatus own, Collection<GroupStatus> peers) {
-        long maxTerm = peers.stream().mapToLong(LagMonitor::getTerm).reduce(getTerm(own), Math::max);
+        // A suspect node that is no longer a member can keep a higher term than the leader's.
+        long maxTerm = peers.stream()
+                .filter(peer -> peer.getCondition() != Condition.SUSPECT)
+                .mapToLong(LagMonitor::getTerm)
+                .reduce(getTerm(own), Math::max);
         return peers.stream()
                 .filter(peer -> peer.getIsLeader() && getTerm(peer) == maxTerm)
                 .findAny()

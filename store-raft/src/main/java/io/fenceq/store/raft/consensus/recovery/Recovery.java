@@ -341,6 +341,7 @@ public final class Recovery {
                     Positions.format(survey.voteFloor()));
         }
         votes.abstainThroughTerm(survey.maxTerm());
+        if (survey.isEveryReplicaACopy()) votes.markAsSurveyedCopy();
         voteFloor = survey.voteFloor();
         surveyedMembers = survey.members();
     }

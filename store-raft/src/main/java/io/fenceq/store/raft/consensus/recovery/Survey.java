@@ -142,10 +142,11 @@ record Survey(
         return intactCount > members.size() - quorum || !conditions.contains(Condition.CONDITION_UNSPECIFIED);
     }
 
-    /** A copy counts as lost, because nothing on its disk tells how old it is. */
+    /** A copy counts as lost, because nothing on its disk tells how old it is, until the group has continued from it. */
     private static boolean hasLostQuorum(List<String> members, Map<String, GroupStatus> statusByNode) {
         long lostCount = members.stream()
-                .filter(name -> getStatus(name, statusByNode).getCondition() != Condition.INTACT)
+                .map(name -> getStatus(name, statusByNode))
+                .filter(status -> status.getCondition() != Condition.INTACT && !status.getIsSurveyedCopy())
                 .count();
         return lostCount > members.size() / 2;
     }

@@ -55,12 +55,15 @@ public final class VoteState {
     }
 
     void setIntact(boolean isIntact) throws IOException {
-        updateVote(builder -> builder.setIsIntact(isIntact).clearIsCopy().clearIsResumedCopy());
+        updateVote(builder -> builder.setIsIntact(isIntact)
+                .clearIsCopy()
+                .clearIsSurveyedCopy()
+                .clearIsResumedCopy());
     }
 
-    /** Does nothing if the replica is already suspect, so a copy remains a copy. */
+    /** A copy that no survey has counted yet remains a copy. */
     public void markAsSuspect() throws IOException {
-        if (isIntact()) setIntact(false);
+        if (isIntact() || vote.getIsSurveyedCopy()) setIntact(false);
     }
 
     public void setCheckpointIndex(long index) throws IOException {
@@ -77,7 +80,12 @@ public final class VoteState {
 
     /** Makes the replica intact after a survey in which every replica was a copy. */
     void resumeAsCopy() throws IOException {
-        updateVote(builder -> builder.setIsIntact(true).clearIsCopy().setIsResumedCopy(true));
+        updateVote(builder ->
+                builder.setIsIntact(true).clearIsCopy().clearIsSurveyedCopy().setIsResumedCopy(true));
+    }
+
+    void markAsSurveyedCopy() throws IOException {
+        updateVote(builder -> builder.setIsSurveyedCopy(true));
     }
 
     public long getMinEpoch() {
@@ -106,6 +114,7 @@ public final class VoteState {
     public void markAsCopy() throws IOException {
         updateVote(builder -> builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy())
                 .clearIsResumedCopy()
+                .clearIsSurveyedCopy()
                 .clearProposedMinEpoch()
                 .setIsIntact(false));
     }
@@ -128,6 +137,7 @@ public final class VoteState {
         return GroupStatus.newBuilder()
                 .setCondition(isIntact() ? Condition.INTACT : Condition.SUSPECT)
                 .setIsCopy(countsAsCopy())
+                .setIsSurveyedCopy(vote.getIsSurveyedCopy())
                 .setProposedMinEpoch(vote.getProposedMinEpoch())
                 .setMinEpoch(getMinEpoch())
                 .setKnowsOfEntries(vote.getKnowsOfEntries() || lastEntry.getIndex() > 0)

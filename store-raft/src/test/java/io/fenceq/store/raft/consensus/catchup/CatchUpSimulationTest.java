@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state is 20 times the base limit of the log. -DseedCount lengthens the search. */
 final class CatchUpSimulationTest {
@@ -55,6 +56,7 @@ final class CatchUpSimulationTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    @ValueSource(longs = {9, 20}) // In these, a replica restarts during the replay and then becomes the leader.
     void copiesEachFileAboutOnceDespiteFaults(long seed) throws IOException {
         var simulation = new CatchUpSimulation(directory, seed, STATE_BYTES, LOG_BYTES_PER_SECOND / 2, 0);
         int faultCount = 0;

@@ -58,6 +58,16 @@ final class LagMonitorTest {
     }
 
     @Test
+    void ignoresTheHigherTermOfASuspectPeer() {
+        GroupStatus removedNode =
+                createStatus(2, 0).setCondition(Condition.SUSPECT).build();
+        monitor.onTick(
+                createStatus(1, 100).build(),
+                List.of(createStatus(1, 100).setIsLeader(true).build(), removedNode));
+        assertTrue(monitor.isCaughtUp());
+    }
+
+    @Test
     void fallsBehindWithoutALeader() {
         assertTrue(runTicks(2, 0));
         for (int tick = 0; tick <= LagMonitor.BEHIND_LAG_TICKS; tick++) {

@@ -24,7 +24,7 @@ final class RecoveryRaceTest implements PeerLinks {
     private final Map<String, Consumer<Message>> callbacksByPeer = new HashMap<>();
     private final ModelDisk disk = new ModelDisk("a");
     private final StatusPoller poller = new StatusPoller(this, "", () -> {});
-    private final Recovery recovery = new Recovery(0, "a", disk, poller, () -> 0, () -> isAdmitted = true);
+    private Recovery recovery = createRecovery();
     private List<String> members = List.of("a", "b", "c");
     private boolean isAdmitted;
 
@@ -61,6 +61,44 @@ final class RecoveryRaceTest implements PeerLinks {
         answerPoll(createStatus(10), "b", "c", "b", "c");
         assertTrue(isAdmitted);
         assertEquals(5, disk.votes.getTerm());
+    }
+
+    @Test
+    void aWitnessOfTheLostDiskDoesNotStopTheRecoveredReplica() throws IOException {
+        GroupStatus.Builder witness = createStatus(1).setWitnessedProgress(Positions.of(4, 2));
+        answerPoll(witness, "b", "c", "b", "c", "b");
+        disk.log.add(new ModelDisk.Entry(4, 0, members, List.of()));
+        disk.durableIndex = 1;
+        answerPoll(witness, "b");
+        assertTrue(recovery.isIntact());
+
+        recovery = createRecovery();
+        answerPoll(witness, "b", "c");
+        assertTrue(recovery.isIntact());
+    }
+
+    @Test
+    void aCopyThatRestartsAfterASurveyOfCopiesNeedsNoOperator() throws IOException {
+        disk.votes.setIntact(true);
+        disk.votes.markAsCopy();
+        disk.votes.proposeMinEpoch(1);
+        GroupStatus.Builder copy =
+                createStatus(10).setCondition(Condition.SUSPECT).setIsCopy(true).setProposedMinEpoch(1);
+        answerPoll(copy, "b", "c", "b", "c", "b");
+        assertTrue(isAdmitted);
+
+        answerPoll(createStatus(10), "c");
+        isAdmitted = false;
+        recovery = createRecovery();
+        for (int round = 0; round < 3; round++) {
+            answerPoll(copy, "b");
+            answerPoll(createStatus(10), "c");
+        }
+        assertTrue(isAdmitted);
+    }
+
+    private Recovery createRecovery() {
+        return new Recovery(0, "a", disk, poller, () -> 0, () -> isAdmitted = true);
     }
 
     private GroupStatus.Builder createStatus(long lastIndex) {

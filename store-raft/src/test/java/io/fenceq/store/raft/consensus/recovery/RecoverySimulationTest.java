@@ -83,6 +83,7 @@ final class RecoverySimulationTest {
             simulation.crashNode("c");
             ModelDisk backup = simulation.disksByName.get("b").createCopy();
             ModelDisk survivor = simulation.disksByName.get("c");
+            int keptCount = (int) backup.stateEntry.getIndex() + 1;
             int lastIndex = Math.max(backup.durableIndex, survivor.durableIndex);
             assertTrue(simulation.clock.runUntil(
                     () -> simulation.disksByName.get("b").stateEntry.getIndex() > lastIndex, TIMEOUT_MILLIS));
@@ -92,7 +93,7 @@ final class RecoverySimulationTest {
             replaceDisk("b", backup);
             simulation
                     .committedEntries
-                    .subList(lastIndex + 1, simulation.committedEntries.size())
+                    .subList(Math.min(keptCount, backup.durableIndex + 1), simulation.committedEntries.size())
                     .clear();
             simulation.leaderByTerm.clear();
             THREE_NAMES.forEach(simulation::startNode);

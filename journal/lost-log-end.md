@@ -1,0 +1,18 @@
+# A replica that lost the end of its log counted as intact
+
+Found by an independent tester (a model). With its newest segment deleted, truncated or zeroed, a replica helped a lagging peer win, and up to 200 of 200 confirmed tasks vanished.
+
+**Cause.** Only the newest segment itself showed how far the log had reached.
+
+**Fix.** After each fsync, and before the acknowledgment, `ProgressMarker` renames a directory to the last entry and vote. Files that are behind it make the replica suspect.
+The marker is lowered, with an fsync, before a truncation. The [segment list](lost-middle-segment.md) shows a missing or shortened file.
+
+| Rejected option | Why |
+|---|---|
+| An fsync of the marker for each append | A second fsync in every commit |
+| A file that is overwritten | A [restore in place](restore-in-place.md) rolls it back together with the log |
+
+**Cost.** One rename per fsync, 14 µs on ext4. Recursive tools on a running node can see the marker vanish. A power loss can undo the last seconds of renames. That raises no alarm, but
+zeros in exactly those entries then look like a torn write, as with a disk that ignores fsync. The name of the node's marker file tells whether the last start kept these records, so data of 0.4.0 raises no alarm.
+
+**Tests.** `ReplicaIntegrityTest.waitsForTheCompleteLogAfterLosingTheEndOfItsOwn`. `GroupStorageTest` crashes at every fsync, and `RecoverySimulationTest` shortens logs among its other faults.

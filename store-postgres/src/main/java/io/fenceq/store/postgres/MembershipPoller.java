@@ -39,6 +39,8 @@ final class MembershipPoller {
             SELECT view_version, name, incarnation, peer_address, http_address, is_draining, placement_state,
               heartbeat_at_micros
             FROM fenceq.membership LEFT JOIN fenceq.members ON true""";
+    private static final String READ_DISCONNECTED_MEMBERS =
+            "SELECT name FROM fenceq.members WHERE session_key <> ? AND pg_try_advisory_xact_lock_shared(session_key)";
     /** Raises the version as fenceq.update_membership does. */
     private static final String REMOVE_SILENT_MEMBER = """
             WITH removed AS (
@@ -100,14 +102,23 @@ final class MembershipPoller {
                     heartbeat == null ? null : heartbeat.member(),
                     sessionKey,
                     isGraceOver && System.nanoTime() - polledAtNanos < MAX_POLL_GAP_NANOS);
-            if (refreshView(session)) deliverView(listener);
-            if (heartbeat != null) deliverView(heartbeat.callback());
+            // A copy of a database lists the brokers of the original, which would accept this broker's requests.
+            if (view.version() > 0 || !hasDisconnectedMember(session, sessionKey)) {
+                if (refreshView(session)) deliverView(listener);
+                if (heartbeat != null) deliverView(heartbeat.callback());
+            }
             long previousPollNanos = polledAtNanos;
             polledAtNanos = System.nanoTime();
             if (polledAtNanos - previousPollNanos >= MAX_POLL_GAP_NANOS) graceStartNanos = polledAtNanos;
             else if (isGraceOver && removeSilentMembers(session, polledAtNanos) && refreshView(session))
                 deliverView(listener);
         }
+    }
+
+    private static boolean hasDisconnectedMember(Session session, long ownSessionKey) throws SQLException {
+        List<String> names = new ArrayList<>();
+        session.executeQuery(READ_DISCONNECTED_MEMBERS, row -> names.add(row.getString(1)), ownSessionKey);
+        return !names.isEmpty();
     }
 
     /** Returns whether any member was silent at {@code nowNanos}. */

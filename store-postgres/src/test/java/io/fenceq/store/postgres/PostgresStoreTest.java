@@ -441,6 +441,16 @@ class PostgresStoreTest {
     }
 
     @Test
+    void deliversNoMemberThatWasCopiedFromAnotherServer() throws Exception {
+        connect().close();
+        executeSql("INSERT INTO fenceq.members VALUES ('copied', 1, '', '', false, 1, 0)");
+
+        MembershipView firstView = connect().sendHeartbeatsUntil(createMember("a"), view -> true);
+
+        assertEquals(List.of(createMember("a")), firstView.members());
+    }
+
+    @Test
     void connectsWhileAnotherClientStallsInMigration() throws Exception {
         var stalled = PostgresStore.connect(
                 storeThread,

@@ -6,6 +6,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
@@ -13,6 +15,8 @@ import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.x509.GeneralName;
 
 /** One version of a node's certificate, key and trusted authorities. */
@@ -41,6 +45,11 @@ public final class NodeCredentials {
         } catch (CertificateException e) {
             throw new IOException(certificateFile + " is not valid now: " + e.getMessage(), e);
         }
+        try {
+            verifyChain(certificateChain, authorities);
+        } catch (GeneralSecurityException e) {
+            throw new IOException(certificateFile + " is not trusted by " + authorityFile + ": " + e.getMessage(), e);
+        }
         serverContext = buildContext(
                 SslContextBuilder.forServer(privateKey, certificateChain).clientAuth(ClientAuth.REQUIRE), authorities);
         clientContext = buildContext(
@@ -62,6 +71,21 @@ public final class NodeCredentials {
     static boolean isNodeCertificate(X509Certificate certificate) throws CertificateParsingException {
         Collection<List<?>> names = certificate.getSubjectAlternativeNames();
         return names != null && names.contains(List.of(GeneralName.uniformResourceIdentifier, NODE_URI));
+    }
+
+    /** Checks {@code chain} as a peer with the same {@code authorities} will. */
+    private static void verifyChain(List<X509Certificate> chain, List<X509Certificate> authorities)
+            throws GeneralSecurityException, IOException {
+        KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+        trustStore.load(null, null);
+        for (int i = 0; i < authorities.size(); i++)
+            trustStore.setCertificateEntry("authority-" + i, authorities.get(i));
+        TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+        factory.init(trustStore);
+        ((X509TrustManager) factory.getTrustManagers()[0])
+                .checkClientTrusted(
+                        chain.toArray(X509Certificate[]::new),
+                        chain.get(0).getPublicKey().getAlgorithm());
     }
 
     private static SslContext buildContext(SslContextBuilder builder, List<X509Certificate> authorities)

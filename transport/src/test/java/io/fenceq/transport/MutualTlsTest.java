@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +94,8 @@ class MutualTlsTest {
         assertContains("TLS failed", call(loadSecurity(foreign, "client")));
 
         // This client trusts the server, so it is the server that refuses.
-        Files.copy(directory.resolve("ca.crt"), foreign.resolve("ca.crt"), StandardCopyOption.REPLACE_EXISTING);
+        Files.write(
+                foreign.resolve("ca.crt"), Files.readAllBytes(directory.resolve("ca.crt")), StandardOpenOption.APPEND);
         assertContains("closed: ", call(loadSecurity(foreign, "client")));
         assertEquals(0, acceptedCount.get());
     }
@@ -130,6 +132,16 @@ class MutualTlsTest {
                 directory.resolve("client.key"), directory.resolve("server.key"), StandardCopyOption.REPLACE_EXISTING);
         waitUntil(() -> !serverSecurity.isReloadFailing());
         assertContains("CN=client received", call(loadSecurity(directory, "client")));
+    }
+
+    @Test
+    void refusesOwnCertificateOfAnotherAuthority() throws Exception {
+        Path foreign = directory.resolve("foreign");
+        CertificateAuthority.openOrCreate(foreign).issueNodeCertificate("renewed", HOSTS, VALIDITY);
+        for (String name : List.of("renewed.crt", "renewed.key"))
+            Files.copy(foreign.resolve(name), directory.resolve(name));
+
+        assertContains("renewed.crt is not trusted by", describeLoadFailure("renewed"));
     }
 
     @Test

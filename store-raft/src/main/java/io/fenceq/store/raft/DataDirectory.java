@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
+import io.fenceq.transport.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -48,8 +49,8 @@ final class DataDirectory implements AutoCloseable {
     static DataDirectory lock(Path path, long quotaBytes) throws IOException {
         FileChannel lockFile;
         try {
-            lockFile =
-                    FileChannel.open(Files.createDirectories(path, OWNER_ONLY).resolve("lock"), CREATE, WRITE);
+            DurableFiles.createDirectories(path, OWNER_ONLY);
+            lockFile = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
         } catch (IOException e) {
             throw new IOException("cannot write to the data directory " + path + ": " + e, e);
         }

@@ -8,7 +8,8 @@
 
 **Fix.** A lease does not expire while its hand-out is pending. If the commit took over a quarter of it, the lease starts again, and the hand-out awaits that commit too.
 It waits only once, or a slow store would never deliver a short lease.
+The first version let a lease notice overtake the waiting hand-out, so a gateway released a task that it then delivered. The simulation found that in 1 of 3,000 seeds; notices now wait too.
 
 **Cost.** One more commit for a hand-out whose first was that slow.
 
-**Test.** `StoreOutageTest.startsALeaseWhenItsHandOutIsCommitted`.
+**Test.** `StoreOutageTest.startsALeaseWhenItsHandOutIsCommitted` and `sendsNoLeaseNoticeAheadOfItsDelayedHandOut`.

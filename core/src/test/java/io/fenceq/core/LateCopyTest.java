@@ -7,8 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
-import io.fenceq.core.access.Principal;
-import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -126,15 +124,7 @@ class LateCopyTest {
     @Test
     void refusesAnEnqueueThatAStreamDelayedBeyondTheRetention() throws TextFormat.ParseException {
         List<ServerFrame> frames = new ArrayList<>();
-        LinkListener<ClientFrame> stream = broker.getGateway().acceptClient(Principal.ANONYMOUS, new Link<>() {
-            @Override
-            public void send(ServerFrame frame) {
-                frames.add(frame);
-            }
-
-            @Override
-            public void close() {}
-        });
+        LinkListener<ClientFrame> stream = broker.openStream(frames);
         broker.createQueue("charges", "");
         stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
         broker.drainTasks();

@@ -13,10 +13,14 @@ import io.fenceq.core.environment.Clock;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.core.gateway.routing.PeerConnector;
 import io.fenceq.core.membership.BrokerLocation;
+import io.fenceq.protocol.Link;
+import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
@@ -201,6 +205,19 @@ final class SingleBroker implements Clock {
     /** Sets who makes the further requests. */
     void setPrincipal(Principal newPrincipal) {
         principal = newPrincipal;
+    }
+
+    /** Opens a client's stream, whose frames from the broker are added to {@code frames}. */
+    LinkListener<ClientFrame> openStream(List<ServerFrame> frames) {
+        return gateway.acceptClient(principal, new Link<>() {
+            @Override
+            public void send(ServerFrame frame) {
+                frames.add(frame);
+            }
+
+            @Override
+            public void close() {}
+        });
     }
 
     List<Response> submit(String request) {

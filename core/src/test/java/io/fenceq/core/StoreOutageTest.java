@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.google.protobuf.TextFormat;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskState;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,28 @@ class StoreOutageTest {
                 TaskState.LEASED, broker.getTask("charges", charge.getTaskKey()).getState());
         broker.advanceMillis(3);
         broker.leaseTask("refund");
+    }
+
+    @Test
+    void sendsNoLeaseNoticeAheadOfItsDelayedHandOut() throws TextFormat.ParseException {
+        broker.enqueueTasks("payouts", "a", "payout");
+        broker.setWritesFailing(true);
+        List<ServerFrame> frames = new ArrayList<>();
+        broker.openStream(frames)
+                .onFrame(TextFormat.parse(
+                        "subscription {queues: 'payouts' session_id: 1 resumed: true lease_millis: 1000} credits: 1",
+                        ClientFrame.class));
+        broker.advanceMillis(500);
+        broker.setWritesFailing(false);
+        broker.advanceMillis(400);
+
+        assertEquals(
+                1,
+                frames.stream()
+                        .filter(frame -> frame.getTasksCount() + frame.getLeaseNoticesCount() > 0)
+                        .findFirst()
+                        .orElseThrow()
+                        .getTasksCount());
     }
 
     private WeakReference<Request> awaitTimeout(String text) throws TextFormat.ParseException {

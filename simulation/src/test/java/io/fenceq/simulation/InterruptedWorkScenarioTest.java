@@ -15,6 +15,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.ReadOperation;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Work that spans several reads or commits is delayed, or loses its broker. */
@@ -71,6 +72,21 @@ class InterruptedWorkScenarioTest {
                 .getSettings()
                 .getPaused());
         assertNull(scenario.leaseTask());
+    }
+
+    @Test
+    void pollDoesNotHoldItsLeasesWhileAnotherOwnerIsSilent() throws ParseException {
+        var scenario = new Scenario(2);
+        for (int index = 0; index < 8; index++) scenario.enqueueTask("account-" + index, "payout-" + index);
+        var poll = scenario.submit(
+                scenario.getOwner(), parseRequest("lease_tasks {queues: '%s' max_tasks: 10 lease_millis: 400}"));
+        scenario.runUntil(() -> IntStream.range(0, 8)
+                .anyMatch(index -> scenario.getRecord("payout-" + index).getAttempt() > 0));
+        var unused = scenario.holdWrites(Integer.MAX_VALUE);
+
+        scenario.scheduler.runFor(200 * MILLI);
+        assertTrue(poll.isDone(), "the poll still holds its tasks after half of their lease");
+        assertTrue(poll.join().getLeaseTasks().getTasksCount() > 0);
     }
 
     @CanIgnoreReturnValue

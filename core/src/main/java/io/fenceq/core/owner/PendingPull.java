@@ -66,7 +66,7 @@ final class PendingPull implements LeaseGrant {
     }
 
     @Override
-    public void onReserved(int bodyBytes) {
+    public void onReserved(int bodyBytes, int metadataBytes) {
         addUnusedCredits(-1);
         if (pull.getAllowsPrefetch()) prefetcher.recordLease(subscriber);
         if (isWaitingPoll()) {
@@ -74,7 +74,7 @@ final class PendingPull implements LeaseGrant {
             dispatcher.endPollWait(this);
         }
         reservedCredits++;
-        leasedBytes += bodyBytes;
+        leasedBytes += bodyBytes + metadataBytes;
         dispatcher.reserveHandOut(bodyBytes);
         if (unusedCredits == 0) dispatcher.removePull(this);
         else if (pull.getMaxBytes() > 0 && leasedBytes >= pull.getMaxBytes()) returnUnusedCredits();

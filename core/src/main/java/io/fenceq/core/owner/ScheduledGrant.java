@@ -28,9 +28,9 @@ record ScheduledGrant(LeaseGrant pull, WorkScheduler scheduler, long startNanos)
     }
 
     @Override
-    public void onReserved(int bodyBytes) {
+    public void onReserved(int bodyBytes, int metadataBytes) {
         scheduler.startHandOut(bodyBytes);
-        pull.onReserved(bodyBytes);
+        pull.onReserved(bodyBytes, metadataBytes);
     }
 
     @Override

@@ -27,9 +27,17 @@ public final class LeaseNotices {
                         .setAttempt(task.record.attempt)
                         .setReceipt(task.formatReceipt()))
                 .build();
-        shard.tenure.afterCommit(() -> {
+        runAfterHandOut(shard, task, () -> {
             task.pendingNoticeAttempt = 0;
             shard.listener.onLeaseNotice(partition, notice);
+        });
+    }
+
+    /** A gateway releases the attempt of a notice that precedes its hand-out. */
+    private static void runAfterHandOut(Shard shard, TaskRow task, Runnable action) {
+        shard.tenure.afterCommit(() -> {
+            if (task.isHandOutPending) runAfterHandOut(shard, task, action);
+            else action.run();
         });
     }
 }

@@ -153,6 +153,7 @@ final class LeaseOperation extends Operation implements PendingLease {
                     && isLatestAttempt
                     && task.getState() == TaskState.LEASED) {
                 if (shard.isClosed()) {
+                    task.isHandOutPending = false;
                     onAbandoned(true);
                     return;
                 }

@@ -52,6 +52,10 @@ final class PollSession extends Session {
     private final Set<AttemptId> receivedAttempts = new HashSet<>();
     private long waitDeadlineNanos;
     private long probeDeadlineNanos;
+
+    /** When the poll returns its tasks without awaiting its outstanding pull. */
+    private long returnDeadlineNanos = Long.MAX_VALUE;
+
     private int remainingTasks;
     private long remainingBytes = MAX_RESPONSE_BYTES;
     private int pendingProbeCount;
@@ -123,7 +127,8 @@ final class PollSession extends Session {
         }
         boolean hasVisitedOwners = pendingProbeCount == 0 && !pool.hasAnnouncedTasks();
         boolean isDone = nowNanos >= probeDeadlineNanos || (nowNanos >= waitDeadlineNanos && hasVisitedOwners);
-        if (pulls.isEmpty() ? isDone : nowNanos >= probeDeadlineNanos + PULL_TIMEOUT_NANOS) {
+        long pullDeadlineNanos = Math.min(returnDeadlineNanos, probeDeadlineNanos + PULL_TIMEOUT_NANOS);
+        if (pulls.isEmpty() ? isDone : nowNanos >= pullDeadlineNanos) {
             finish();
         } else if (nowNanos < waitDeadlineNanos) {
             // Only the deadline or a pull can end this wait, so the pool's changes need not be watched.
@@ -137,8 +142,7 @@ final class PollSession extends Session {
                 pulls.forEach(OutstandingPull::recall);
             }
             pool.watchPoll(this);
-            timer.scheduleBy(
-                    nowNanos < probeDeadlineNanos ? probeDeadlineNanos : probeDeadlineNanos + PULL_TIMEOUT_NANOS);
+            timer.scheduleBy(nowNanos < probeDeadlineNanos ? probeDeadlineNanos : pullDeadlineNanos);
         }
     }
 
@@ -175,7 +179,7 @@ final class PollSession extends Session {
 
     @Override
     void onHandOut(HandOut handOut, long leaseStartNanos) {
-        LeasedTask task = handOut.getTask();
+        LeasedTask task = IdempotencyKeys.addKey(handOut.getTask());
         receivedAttempts.add(new AttemptId(handOut.getShard(), task.getTaskId(), task.getAttempt()));
         if (isFinished) {
             polls.releaseTask(task.getReceipt());
@@ -184,9 +188,10 @@ final class PollSession extends Session {
         if (tasks.isEmpty()) {
             waitDeadlineNanos = Math.min(waitDeadlineNanos, getNanos());
             probeDeadlineNanos = Math.min(probeDeadlineNanos, getNanos() + MAX_COLLECTION_NANOS);
+            returnDeadlineNanos = getNanos() + Math.max(MAX_COLLECTION_NANOS, task.getLeaseMillis() * MILLISECOND / 4);
             timer.scheduleBy(probeDeadlineNanos);
         }
-        tasks.add(IdempotencyKeys.addKey(task));
+        tasks.add(task);
         remainingTasks--;
         remainingBytes -= task.getSerializedSize();
         polls.pools.outputThrottle.budget.addBytes(task.getSerializedSize());

@@ -15,7 +15,8 @@ public interface LeaseGrant {
     /** Returns whether the credits were withdrawn, so that no further lease may be decided with them. */
     boolean isWithdrawn();
 
-    void onReserved(int bodyBytes);
+    /** {@code metadataBytes} bounds the size of the hand-out without its body. */
+    void onReserved(int bodyBytes, int metadataBytes);
 
     /** The lease is committed. */
     void onHandOut(HandOut handOut, int bodyBytes);

@@ -61,7 +61,7 @@ public final class ReadyTasks {
             bodyReadAhead.readAhead(pointer, index);
         }
         partition.prepaidHandOuts.recordHandOut(pointer.getBodyBytes());
-        grant.onReserved(pointer.getBodyBytes());
+        grant.onReserved(pointer.getBodyBytes(), (1 + pointer.getRecordKibibytes()) << 10);
         PendingLease lease = partitions.operations.startLease(partition, pointer, grant, permit);
         if (!lease.isEnded()) {
             if (waitingLeases == null)

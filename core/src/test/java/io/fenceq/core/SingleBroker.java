@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -83,6 +84,8 @@ final class SingleBroker implements Clock {
     private boolean isSpaceLow;
     private boolean areReadsFailing;
     private boolean areWritesFailing;
+    private boolean holdsNextScan;
+    private Runnable heldScan = () -> {};
     private long nowNanos;
     private long wallOffsetMillis;
 
@@ -159,6 +162,15 @@ final class SingleBroker implements Clock {
 
     void setWritesFailing(boolean areWritesFailing) {
         this.areWritesFailing = areWritesFailing;
+    }
+
+    /** Makes the store read the next scan at once, but deliver its result only at {@link #releaseScan}. */
+    void holdNextScan() {
+        holdsNextScan = true;
+    }
+
+    void releaseScan() {
+        storeCallbacks.add(heldScan);
     }
 
     /** Replaces the broker as a crash would. */
@@ -323,6 +335,12 @@ final class SingleBroker implements Clock {
                 ((List<?>) arguments[1]).forEach(read -> reads.add((ReadOperation) read));
             if (method.getName().equals("write"))
                 ((List<?>) arguments[1]).forEach(write -> writes.add((WriteOperation) write));
+            if (holdsNextScan
+                    && method.getName().equals("read")
+                    && reads.get(reads.size() - 1) instanceof ReadOperation.Scan) {
+                holdsNextScan = false;
+                arguments[2] = holdResult((Consumer<?>) arguments[2]);
+            }
             return method.invoke(connection, arguments);
         });
         var self = new Member("broker-0", random.nextLong(), "", "", false);
@@ -340,6 +358,10 @@ final class SingleBroker implements Clock {
                 (caller, request, response) -> {});
         gateway = gateways.get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);
+    }
+
+    private <T> Consumer<T> holdResult(Consumer<T> callback) {
+        return result -> heldScan = () -> callback.accept(result);
     }
 
     private void runUntil(BooleanSupplier condition, long deadlineNanos) {

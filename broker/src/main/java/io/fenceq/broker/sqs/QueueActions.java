@@ -16,8 +16,10 @@ import io.fenceq.broker.sqs.SqsModel.UntagInput;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
 import java.time.Duration;
 import java.time.Instant;
@@ -142,29 +144,40 @@ final class QueueActions {
     }
 
     CompletableFuture<?> purgeQueue(SqsCall call, QueueInput input) {
-        return QueuePurge.purgeQueue(call, SqsNames.parseQueueUrl(input.queueUrl()))
+        String name = SqsNames.parseQueueUrl(input.queueUrl());
+        return QueuePurge.purgeQueue(call, QueuePurge.createRequest(name, call.getInvocationId()))
                 .thenApply(done -> Map.of());
     }
 
+    /**
+     * The first deletion addresses the same queue in every try of the call. All further requests name the queue ID that was
+     * read before it, so none reaches a later queue of that name.
+     */
     CompletableFuture<?> deleteQueue(SqsCall call, QueueInput input) {
-        return deleteQueue(call, SqsNames.parseQueueUrl(input.queueUrl()), 0);
+        String name = SqsNames.parseQueueUrl(input.queueUrl());
+        var query = GetQueueRequest.newBuilder().setQueue(name).setOmitPartitions(true);
+        return call.submitRequest(Request.newBuilder().setGetQueue(query))
+                .thenCompose(lookUp -> deleteQueue(call, name, lookUp, 0));
     }
 
     /** The native API deletes only an empty queue. The time limit of the purge ends the repetition. */
-    private CompletableFuture<Object> deleteQueue(SqsCall call, String name, int purgeCount) {
+    private CompletableFuture<Object> deleteQueue(SqsCall call, String name, Response lookUp, int purgeCount) {
         String requestId = call.getInvocationId().isEmpty() ? "" : call.getInvocationId() + "/" + purgeCount;
-        return call.submitRequest(Request.newBuilder()
-                        .setDeleteQueue(
-                                DeleteQueueRequest.newBuilder().setQueue(name).setRequestId(requestId)))
-                .thenCompose(response -> {
-                    if (response.getProblem().getCode() == ErrorCode.QUEUE_CONFLICT) {
-                        return QueuePurge.purgeQueue(call, name)
-                                .thenCompose(done -> deleteQueue(call, name, purgeCount + 1));
-                    }
-                    configs.removeConfig(name);
-                    SqsCall.checkResponse(response);
-                    return completedFuture(Map.of());
-                });
+        long queueId = lookUp.getGetQueue().getQueueId();
+        var deletion = Request.newBuilder()
+                .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue(name).setRequestId(requestId));
+        if (purgeCount > 0) deletion.setExpectedQueueId(queueId);
+        return call.submitRequest(deletion).thenCompose(response -> {
+            if (response.getProblem().getCode() == ErrorCode.QUEUE_CONFLICT) {
+                SqsCall.checkResponse(lookUp);
+                return QueuePurge.purgeQueue(
+                                call, QueuePurge.createRequest(name, requestId).setExpectedQueueId(queueId))
+                        .thenCompose(done -> deleteQueue(call, name, lookUp, purgeCount + 1));
+            }
+            configs.removeConfig(name);
+            SqsCall.checkResponse(response);
+            return completedFuture(Map.of());
+        });
     }
 
     private CompletableFuture<Object> updateQueue(SqsCall call, UpdateQueueRequest.Builder update) {

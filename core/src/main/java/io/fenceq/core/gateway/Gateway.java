@@ -93,7 +93,7 @@ public final class Gateway implements Role {
         queueRequests = new QueueRequests(pools.router, directory);
         taskRequests = new TaskRequests(pools.router, directory, validator);
         payloadRequests = new PayloadRequests(taskRequests);
-        taskListings = new TaskListings(directory, taskRequests);
+        taskListings = new TaskListings(pools.router, directory, taskRequests);
         clusterRequests = new ClusterRequests(pools.router);
         polls = new Polls(pools, directory, taskRequests);
         streams = new ClientStreams(pools.router);
@@ -234,7 +234,7 @@ public final class Gateway implements Role {
             case COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> taskRequests.routeByReceipt(call, request);
             case ENQUEUE_TASKS -> taskRequests.enqueueTasks(call, request);
             case LIST_TASKS -> taskListings.listTasks(call, request.getListTasks());
-            case REPAIR_TASKS -> taskListings.repairTasks(call, request.getRepairTasks());
+            case REPAIR_TASKS -> taskListings.repairTasks(call, request);
             case CREATE_QUEUE -> queueRequests.createQueue(call, request);
             case GET_QUEUE -> queueRequests.getQueue(call, request.getGetQueue());
             case UPDATE_QUEUE -> queueRequests.updateQueue(call, request);

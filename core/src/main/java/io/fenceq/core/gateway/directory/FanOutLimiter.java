@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Limits the unanswered subrequests of requests that visit every partition of a queue. Further ones wait, in arrival order. */
-final class FanOutLimiter {
+public final class FanOutLimiter {
     /** A call with less time left is refused. It would use its turn and then time out, as would all calls after it. */
     private static final long MIN_REMAINING_NANOS = SECOND;
 
@@ -30,7 +30,7 @@ final class FanOutLimiter {
     }
 
     /** Like {@link Subrequests#runAll}, for the indexes below {@code subrequestCount}. A subrequest delivers a result or fails {@code call}. */
-    <R> void runSubrequests(
+    public <R> void runSubrequests(
             Call call, int subrequestCount, BiConsumer<Integer, Consumer<R>> subrequest, Consumer<List<R>> onResults) {
         if (subrequestCount == 1) {
             Subrequests.runAll(List.of(0), subrequest, onResults);

@@ -56,10 +56,10 @@ public final class QueueDirectory {
     private record Waiter(Call call, Consumer<QueueRoute> onRoute) {}
 
     public final CatalogPrefetcher prefetcher;
+    public final FanOutLimiter fanOutLimiter;
 
     private final Context context;
     private final Router router;
-    private final FanOutLimiter fanOutLimiter;
     private final Map<String, QueueRoute> routesByName;
     private final Map<String, List<Waiter>> waitersByName = new HashMap<>();
 

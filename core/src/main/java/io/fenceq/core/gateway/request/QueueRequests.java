@@ -104,6 +104,7 @@ public final class QueueRequests {
     public void deleteQueue(Call call, Request request) {
         String name = request.getDeleteQueue().getQueue();
         directory.lookUpTarget(call, name, request, queue -> {
+            if (!checkQueueId(call, request, queue)) return;
             Consumer<Optional<QueueState>> onState = state -> {
                 if (state.isEmpty()) {
                     call.reply(Response.newBuilder().setDeleteQueue(DeleteQueueResponse.getDefaultInstance()));
@@ -119,6 +120,13 @@ public final class QueueRequests {
                 else directory.synchronize(call, current.get(), SyncPurpose.COUNTS, onState);
             });
         });
+    }
+
+    /** Fails {@code call}, and returns false, if {@code request} expects another ID than that of {@code queue}. */
+    static boolean checkQueueId(Call call, Request request, QueueDescriptor queue) {
+        if (request.getExpectedQueueId() == 0 || request.getExpectedQueueId() == queue.getQueueId()) return true;
+        QueueDirectory.failNotFound(call, queue.getName());
+        return false;
     }
 
     public void listQueues(Call call, Request request) {

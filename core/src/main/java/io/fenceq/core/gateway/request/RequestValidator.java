@@ -107,10 +107,13 @@ public final class RequestValidator {
     private void checkRequest(Request request) {
         checkLength("requestId", Changes.getRequestId(request), MAX_KEY_BYTES);
         if (request.getExpectedQueueId() != 0
+                && !request.hasDeleteQueue()
+                && !request.hasRepairTasks()
                 && !request.hasEnqueueTask()
                 && !request.hasEnqueueTasks()
                 && !request.hasLeaseTasks()) {
-            throw new InvalidRequestException("expectedQueueId applies only to enqueues and polls");
+            throw new InvalidRequestException(
+                    "expectedQueueId applies only to enqueues, polls, deletions and repairs by filter");
         }
         switch (request.getOperationCase()) {
             case ENQUEUE_TASK -> checkTask(request.getEnqueueTask());
@@ -334,13 +337,22 @@ public final class RequestValidator {
         checkRescheduling(repair.getAction(), repair.hasScheduleAt(), repair.getScheduleAt());
         checkName("queue", repair.getQueue());
         checkAction(repair.getAction(), repair.getSuccessors(), repair.getReason());
-        checkListedState(repair.getState());
+        if (repair.getAllStates()) checkPurge(repair);
+        else checkListedState(repair.getState());
         if (repair.hasOrderingKey()) checkKey("orderingKey", repair.getOrderingKey());
         checkLength("errorContains", repair.getErrorContains(), MAX_KEY_BYTES);
         checkPageSize(repair.hasPageSize(), repair.getPageSize());
         checkLength("pageToken", repair.getPageToken(), MAX_NAME_LENGTH);
-        if (TaskListings.isListedByKey(repair)) {
-            checkKeyPageToken(repair.getPageToken());
+        checkLength("requestId", repair.getRequestId(), MAX_KEY_BYTES);
+    }
+
+    private static void checkPurge(RepairTasksRequest repair) {
+        if (repair.getSuccessors() != SuccessorAction.RELEASE_SUCCESSORS
+                || repair.getStateValue() != 0
+                || repair.hasOrderingKey()
+                || !repair.getErrorContains().isEmpty()) {
+            throw new InvalidRequestException("allStates requires action=cancel and successors=releaseSuccessors,"
+                    + " and excludes state, orderingKey and errorContains");
         }
     }
 

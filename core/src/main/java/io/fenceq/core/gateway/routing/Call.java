@@ -2,11 +2,13 @@ package io.fenceq.core.gateway.routing;
 
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.proto.TaskSelection;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One request at the gateway, over all its subrequests and retries. It is answered once. */
 public final class Call {
@@ -28,6 +30,8 @@ public final class Call {
 
     /** See {@code ShardRequest.transit_millis}. */
     public long transitMillis;
+    /** Of one task's part of a repair by filter. */
+    public @Nullable TaskSelection selection;
 
     private Consumer<Response> callback;
     private boolean isAnswered;
@@ -52,6 +56,7 @@ public final class Call {
     public Call createPart(Consumer<Response> partCallback) {
         var part = new Call(principal, deadlineNanos, id, partCallback);
         part.caller = caller;
+        part.selection = selection;
         part.isOverShare = isOverShare;
         part.transitMillis = transitMillis;
         return part;

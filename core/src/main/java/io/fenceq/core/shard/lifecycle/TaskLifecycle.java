@@ -478,6 +478,11 @@ public final class TaskLifecycle implements DeadlineHandler {
         }
         task.record.state = state;
         task.record.deadlineMillis = deadlineMillis;
+        boolean isNewTask = previousState == TaskState.TASK_STATE_UNSPECIFIED && task.record.getStep() == 1;
+        if (!isNewTask && !task.isRetired() && (state != previousState || task.isScheduled())) {
+            task.record.stateChangeId = storage.tenure.getTaskIdLimit();
+            partition.moveTracker.recordMove(task.record.getEntryId());
+        }
         switch (state) {
             case READY -> task.isInIndexWindow = partition.readyTasks.addTask(task.getPointer());
             case DELAYED, SCHEDULED -> task.isInIndexWindow = deadlines.addDelayedTask(task);

@@ -4,9 +4,11 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
+import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
@@ -18,6 +20,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +91,16 @@ final class RepairOperation extends TaskKeyOperation {
         if (repair.hasExpectedState() && repair.getExpectedState() != state) {
             return "expectedState=" + repair.getExpectedState();
         }
+        if (repair.hasExpectedAttempt() && repair.getExpectedAttempt() != task.record.attempt) {
+            return "it has attempt=" + task.record.attempt + ", not expectedAttempt=" + repair.getExpectedAttempt();
+        }
+        if (repair.hasExpectedScheduleAt()
+                && (!task.isScheduled() || repair.getExpectedScheduleAt() != task.getWallDueMillis())) {
+            return "it does not have expectedScheduleAt=" + repair.getExpectedScheduleAt();
+        }
+        if (request.hasSelection() && !TaskSelections.includesTask(request.getSelection(), task.record)) {
+            return "it has changed since the repair began";
+        }
         if (repair.hasOrderingKey()
                 && !task.isRetired()
                 && !repair.getOrderingKey().equals(task.record.orderingKey)) {
@@ -131,15 +144,24 @@ final class RepairOperation extends TaskKeyOperation {
                 RowKeys.forSuccessor(key.key, Long.MAX_VALUE),
                 MAX_CANCELLED_SUCCESSORS + 1);
         if (page == null) return false;
-        boolean includesCurrent = task.getState() == TaskState.DEAD_LETTERED && key.hasCurrentTask();
-        if (page.rows().size() + (includesCurrent ? 1 : 0) > MAX_CANCELLED_SUCCESSORS) {
+        // A repair by filter spares the successors that were enqueued after it began.
+        long snapshotId = request.hasSelection() ? request.getSelection().getSnapshotId() : Long.MAX_VALUE;
+        List<TaskPointer> pointers =
+                page.rows().stream().map(IndexPages::parsePointer).toList();
+        int selectedCount = (int) pointers.stream()
+                .filter(pointer -> pointer.getTaskId() < snapshotId)
+                .count();
+        boolean includesCurrent = task.getState() == TaskState.DEAD_LETTERED
+                && key.hasCurrentTask()
+                && key.record.getCurrentTaskId() < snapshotId;
+        if (selectedCount + (includesCurrent ? 1 : 0) > MAX_CANCELLED_SUCCESSORS) {
             failAfterCommit(
                     ErrorCode.TASK_STATE_CONFLICT,
                     "taskKey=" + taskKey + " has more than " + MAX_CANCELLED_SUCCESSORS
                             + " successors; pause its ordering key and cancel the key's waiting tasks by filter first");
             return false;
         }
-        List<TaskRow> successors = new ArrayList<>(requireTasks(page));
+        List<TaskRow> successors = new ArrayList<>(requireTasks(page).subList(0, selectedCount));
         TaskRow current = includesCurrent ? requireTask(key.record.getCurrentTaskRow()) : null;
         if (isWaiting()) return false;
         if (current != null && current.getState() == TaskState.LEASED && !repair.getAllowLeased()) {
@@ -149,7 +171,6 @@ final class RepairOperation extends TaskKeyOperation {
                             + "; pause the ordering key and repeat when that attempt has ended");
             return false;
         }
-        // Last, so that it releases the key to no other task.
         if (current != null) successors.add(current);
         long changeBytes =
                 successors.stream().mapToLong(TaskRow::countVariableBytes).sum()
@@ -162,9 +183,37 @@ final class RepairOperation extends TaskKeyOperation {
                             + "; pause its ordering key and cancel the key's waiting tasks by filter first");
             return false;
         }
-        for (TaskRow successor : successors)
-            shard.lifecycle.cancelTask(
-                    successor, repair.getReason(), request.getCaller().getName());
+        if (!checkExpectedSuccessors(successors)) return false;
+        String actor = request.getCaller().getName();
+        for (TaskRow successor : successors.subList(0, selectedCount))
+            shard.lifecycle.cancelTask(successor, repair.getReason(), actor);
+        // The first spared successor becomes current in this commit, so the operation cannot wait for its index page.
+        boolean releasesKey = includesCurrent || key.record.getCurrentTaskId() == task.record.taskId;
+        if (releasesKey
+                && selectedCount < pointers.size()
+                && key.getSuccessors().peekFirst() == null)
+            key.getSuccessors().restoreFirstEntries(List.of(pointers.get(selectedCount)));
+        // Last, so that it releases the key to no cancelled task.
+        if (current != null) shard.lifecycle.cancelTask(current, repair.getReason(), actor);
         return true;
+    }
+
+    /** Fails the operation, and returns false, unless the successors are those that the caller has seen. */
+    private boolean checkExpectedSuccessors(List<TaskRow> successors) {
+        LongSummaryStatistics taskIds = successors.stream()
+                .mapToLong(successor -> successor.record.taskId)
+                .summaryStatistics();
+        String conflict;
+        if (repair.hasExpectedSuccessorCount() && repair.getExpectedSuccessorCount() != taskIds.getCount()) {
+            conflict = taskIds.getCount() + " successors, not expectedSuccessorCount="
+                    + repair.getExpectedSuccessorCount();
+        } else if (repair.hasMaxSuccessorId() && taskIds.getMax() > repair.getMaxSuccessorId()) {
+            conflict = "a successor with taskId=" + taskIds.getMax() + ", above maxSuccessorId="
+                    + repair.getMaxSuccessorId();
+        } else {
+            return true;
+        }
+        failAfterCommit(ErrorCode.TASK_STATE_CONFLICT, "taskKey=" + taskKey + " has " + conflict);
+        return false;
     }
 }

@@ -1,69 +1,153 @@
 package io.fenceq.core.shard.request;
 
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.ScanTasks;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.proto.TaskSelection;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.ChangeRow;
+import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListTasksResponse;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Lists one page of a partition's tasks in one state. Its page token is the last task ID scanned. */
 final class ScanTasksOperation extends RequestOperation {
-    /** 0 in a listing. See ScanTasks.snapshot_id. */
+    private static final ReadResult.Rows EMPTY_PAGE = new ReadResult.Rows(0, List.of(), false);
+
+    private final ScanTasks scan;
+
+    /** 0 in a listing. See TaskSelection.snapshot_id. */
     private long snapshotId;
+
+    /** 0 except in a purge. See ScanTasks.move_id. */
+    private long moveId;
 
     ScanTasksOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         super(shard, request, responder);
-        snapshotId = request.getScanTasks().getSnapshotId();
+        scan = request.getScanTasks();
+        snapshotId = scan.getSnapshotId();
+        moveId = scan.getMoveId();
     }
 
     @Override
     public void run() {
+        if (scan.hasSnapshotId() && !requireSnapshotId()) return;
+        if (scan.getIsSnapshotOnly()) {
+            replyAfterCommit(ShardResponse.newBuilder().setIsSnapshotStored(true));
+            return;
+        }
         QueuePartition partition = requirePartitionOrReject();
         if (partition == null) return;
-        ScanTasks scan = request.getScanTasks();
-        ListTasksResponse.Builder result = ListTasksResponse.newBuilder();
-        if (partition.countTasks(scan.getState()) > 0) {
-            if (scan.hasSnapshotId() && snapshotId == 0) snapshotId = shard.tenure.allocateTaskId();
-            byte table = RowKeys.getStateTable(scan.getState());
-            ReadResult.Rows page = requireScan(
-                    RowKeys.forPair(table, partition.getQueueId(), scan.getAfterTaskId() + 1),
-                    RowKeys.forPair(table, partition.getQueueId(), snapshotId == 0 ? Long.MAX_VALUE : snapshotId),
-                    scan.getPageSize());
-            if (page == null) return;
-            page = IndexPages.limitPage(page);
-            List<TaskRow> tasks = requireTasks(page);
-            if (isWaiting()) return;
-            for (TaskRow task : tasks) {
-                if (task.getState() == scan.getState() && !isChangedByRepair(task))
-                    result.addTasks(TaskViews.createStatus(shard, task));
-            }
-            if (isWaiting()) return;
-            result.setNextPageToken(IndexPages.getNextPageToken(page));
+        ShardResponse.Builder response = ShardResponse.newBuilder().setSnapshotId(snapshotId);
+        if (scan.hasMoveId()) {
+            long currentMoveId = partition.moveTracker.getMoveId(snapshotId, shard.tenure);
+            if (moveId == 0) moveId = currentMoveId;
+            response.setMoveId(moveId).setHasMovedTasks(currentMoveId != moveId);
         }
-        replyAfterCommit(ShardResponse.newBuilder()
-                .setResponse(Response.newBuilder().setListTasks(result))
-                .setSnapshotId(snapshotId));
+        KeyRow key = scan.hasOrderingKey()
+                ? requireKey(shard.resources.rowKeys.forOrderingKey(
+                        partition.getDescriptor().getGroup().getGroupId(), scan.getOrderingKey()))
+                : null;
+        ReadResult.Rows page = requirePage(partition, key);
+        if (page == null || isWaiting()) return;
+        page = IndexPages.limitPage(page);
+        List<TaskPointer> pointers =
+                page.rows().stream().map(IndexPages::parsePointer).toList();
+        List<TaskRow> tasks = requireListedTasks(pointers, key);
+        if (isWaiting()) return;
+
+        var result = ListTasksResponse.newBuilder().setNextPageToken(IndexPages.getNextPageToken(page));
+        for (TaskRow task : tasks) result.addTasks(TaskViews.createStatus(shard, task));
+        if (scan.hasAfterDueMillis())
+            response.setAfterDueMillis(
+                    page.hasMore() ? pointers.get(pointers.size() - 1).getDueMillis() : 0);
+        replyAfterCommit(response.setResponse(Response.newBuilder().setListTasks(result)));
     }
 
-    /** The result is meaningless if the operation is waiting afterwards. */
-    private boolean isChangedByRepair(TaskRow task) {
-        if (snapshotId == 0) return false;
+    /** Returns false if the operation waits or has failed. */
+    private boolean requireSnapshotId() {
+        if (snapshotId >= shard.tenure.getTaskIdLimit()) {
+            failAfterCommit(ErrorCode.INVALID_ARGUMENT, "pageToken has the unallocated snapshotId=" + snapshotId);
+            return false;
+        }
+        if (snapshotId != 0) return true;
+        ChangeRow change = requireChange(request.getChangeId());
+        if (isWaiting()) return false;
+        ChangeRecord stored = change == null ? null : change.getOutcome();
+        snapshotId = stored == null ? shard.tenure.allocateTaskId() : stored.getSnapshotId();
+        if (change != null && stored == null)
+            change.setOutcome(ChangeRecord.newBuilder().setSnapshotId(snapshotId));
+        return true;
+    }
+
+    private ReadResult.@Nullable Rows requirePage(QueuePartition partition, @Nullable KeyRow key) {
+        long fromId = scan.getAfterTaskId() + 1;
+        if (partition.countTasks(scan.getState()) == 0) return EMPTY_PAGE;
+        if (scan.hasAfterDueMillis()) {
+            return requireScan(
+                    RowKeys.forPair(RowKeys.WALL_TIMER, scan.getAfterDueMillis(), fromId),
+                    RowKeys.forTable(RowKeys.WALL_TIMER + 1),
+                    scan.getPageSize());
+        }
+        // A task of a purge gets an ID above snapshotId if it becomes due or is redriven.
+        long toId = snapshotId == 0 ? Long.MAX_VALUE : Math.max(snapshotId, moveId);
+        if (fromId >= toId || (key != null && scan.getState() != TaskState.WAITING)) return EMPTY_PAGE;
+        LongFunction<byte[]> toRowKey = taskId -> key == null
+                ? RowKeys.forPair(RowKeys.getStateTable(scan.getState()), partition.getQueueId(), taskId)
+                : RowKeys.forSuccessor(key.key, taskId);
+        return requireScan(toRowKey.apply(fromId), toRowKey.apply(toId), scan.getPageSize());
+    }
+
+    /** Returns the tasks that still belong to the page. The result is meaningless if the operation is waiting afterwards. */
+    private List<TaskRow> requireListedTasks(List<TaskPointer> pointers, @Nullable KeyRow key) {
+        Map<Long, TaskRow> tasksByIndexId = new LinkedHashMap<>();
+        if (key != null && key.record.getCurrentTaskId() > scan.getAfterTaskId())
+            tasksByIndexId.put(key.record.getCurrentTaskId(), requireTask(key.record.getCurrentTaskRow()));
+        for (TaskPointer pointer : pointers) tasksByIndexId.put(pointer.getTaskId(), requireTask(pointer));
+        if (isWaiting()) return List.of();
+        return tasksByIndexId.entrySet().stream()
+                .filter(entry -> isListed(entry.getValue(), entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private boolean isListed(TaskRow task, long indexId) {
+        if (task.record.queueId != request.getQueueIds(0)
+                || task.getState() != scan.getState()
+                || task.getIndexPosition().getTaskId() != indexId) {
+            return false;
+        }
+        if (snapshotId == 0) return true;
+        var selection =
+                TaskSelection.newBuilder().setQueueId(request.getQueueIds(0)).setSnapshotId(snapshotId);
+        if (scan.hasMoveId()) return TaskSelections.includesTask(selection.build(), task.record);
+        return TaskSelections.includesTask(selection.setState(scan.getState()).build(), task.record)
+                && !isReleasedSinceSnapshot(task);
+    }
+
+    /** An owner of 0.4.0 records only this change of state. */
+    private boolean isReleasedSinceSnapshot(TaskRow task) {
         boolean holdsKey = task.hasOrderingKey()
                 && !task.isScheduled()
                 && task.getState() != TaskState.WAITING
                 && task.getState() != TaskState.DEAD_LETTERED;
-        return task.record.taskId > snapshotId
-                || (holdsKey && requireKey(task.record.keyRow).record.getReleaseId() > snapshotId);
+        return holdsKey && requireKey(task.record.keyRow).record.getReleaseId() > snapshotId;
     }
 }

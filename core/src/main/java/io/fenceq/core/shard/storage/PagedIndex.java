@@ -87,9 +87,10 @@ public final class PagedIndex {
         cursor = END;
     }
 
-    /** Starts the window of a new index with its first entries, in order. */
+    /** Starts an empty window with the first entries of the index, in order. */
     public void restoreFirstEntries(List<TaskPointer> entries) {
         if (entries.isEmpty()) return;
+        if (load != null) load.isVoid = true;
         window.addAll(entries);
         budget.remainingEntries -= entries.size();
         if (!isComplete()) cursor = getPositionAfter(window.last());

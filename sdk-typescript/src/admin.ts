@@ -1,6 +1,7 @@
+import { randomUUID } from "node:crypto";
 import type { FenceqClient } from "./client.js";
-import { convertArguments } from "./errors.js";
-import type { KeyHistoryEntry } from "./protocol.js";
+import { convertArguments, FenceqError } from "./errors.js";
+import { createProblem, type KeyHistoryEntry } from "./protocol.js";
 import type { DeepPartial, OrderingKey, Queue, QueueSettings, RepairAction, RepairResult } from "./protocol.js";
 import type { RateLimit, RepairTasksRequest, SuccessorAction, TaskPayload, TaskState, TaskStatus } from "./protocol.js";
 import type { RepairTaskRequest } from "./protocol.js";
@@ -107,8 +108,8 @@ export class FenceqAdmin {
 
   /**
    * Makes a blocked task, or one that awaits a retry, ready. Like the next two methods, it rejects with
-   * TASK_STATE_CONFLICT if the task's ID or state has changed since `task` was read, and is not repeated after an
-   * unknown outcome.
+   * TASK_STATE_CONFLICT if the task's ID, state or attempt has changed since `task` was read, and is not repeated after
+   * an unknown outcome.
    */
   retryTask(task: TaskStatus, reason: string): Promise<TaskStatus> {
     return this.#repairTask(task, "RETRY", reason);
@@ -139,10 +140,26 @@ export class FenceqAdmin {
   /**
    * Repairs every task that matches the filter, each on its own, and passes each result to `onResult`. A result has a
    * problem if its task was not repaired, or not certainly. A dry run only reports the matching tasks.
+   *
+   * Once a task may have been repaired, any failure is OUTCOME_UNKNOWN and names the request ID. A repeat with that ID
+   * repairs the rest of the same selection.
    */
   async repairTasks(repair: DeepPartial<RepairTasksRequest>, onResult: (result: RepairResult) => void): Promise<void> {
-    const pages = readPages((pageToken) => this.#client.call("repairTasks", { ...repair, pageToken }));
-    for await (const page of pages) for (const result of page.results) onResult(result);
+    const requestId = convertArguments(() => ((repair.requestId ?? "") === "" ? randomUUID() : repair.requestId));
+    let mayBeApplied = false;
+    const pages = readPages((pageToken) =>
+      this.#client.call("repairTasks", { ...repair, requestId, pageToken }).catch((failure: unknown) => {
+        if (!(failure instanceof FenceqError && (mayBeApplied || failure.isOutcomeUnknown))) throw failure;
+        const advice = `the repair may be partly applied; repeat it with requestId=${requestId}`;
+        throw new FenceqError(createProblem("OUTCOME_UNKNOWN", `${advice}. A page failed with ${failure.message}`));
+      }),
+    );
+    for await (const page of pages) {
+      for (const result of page.results) {
+        mayBeApplied ||= repair.dryRun !== true && [undefined, "OUTCOME_UNKNOWN"].includes(result.problem?.code);
+        onResult(result);
+      }
+    }
   }
 
   async #repairTask(task: TaskStatus, action: RepairAction, reason: string, fields?: Partial<RepairTaskRequest>) {
@@ -152,8 +169,8 @@ export class FenceqAdmin {
 
 function identifyTask(task: TaskStatus) {
   return convertArguments(() => {
-    const { queue, taskKey, orderingKey, taskId, state } = task;
-    return { queue, taskKey, orderingKey, expectedTaskId: taskId, expectedState: state };
+    const { queue, taskKey, orderingKey, taskId, state, attempt } = task;
+    return { queue, taskKey, orderingKey, expectedTaskId: taskId, expectedState: state, expectedAttempt: attempt };
   });
 }
 

@@ -1,8 +1,10 @@
 package io.fenceq.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.DeleteRateLimitRequest;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
 import io.fenceq.protocol.v1.GetRateLimitRequest;
 import io.fenceq.protocol.v1.GetTaskPayloadRequest;
@@ -35,6 +37,7 @@ import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -207,7 +210,7 @@ public final class FenceqAdmin {
     /**
      * Repairs one task, and returns its new status. After an unknown outcome the call is not repeated: inspect the task.
      * The methods that take a {@link TaskStatus} call this one, and fail
-     * with TASK_STATE_CONFLICT if the task's ID or state has changed since that status was read.
+     * with TASK_STATE_CONFLICT if the task's ID, state or attempt has changed since that status was read.
      */
     @CanIgnoreReturnValue
     public TaskStatus repairTask(RepairTaskRequest repair) {
@@ -217,14 +220,35 @@ public final class FenceqAdmin {
     /**
      * Repairs every task that matches the filter, each on its own, and passes each result to {@code onResult}. A result
      * has a problem if its task was not repaired, or not certainly. A dry run only reports the matching tasks.
+     *
+     * <p>Once a task may have been repaired, any failure is OUTCOME_UNKNOWN and names the request ID. A repeat with that
+     * ID repairs the rest of the same selection.
      */
     public void repairTasks(RepairTasksRequest repair, Consumer<RepairResult> onResult) {
-        streamPages(
-                        token -> caller.apply(Request.newBuilder()
-                                        .setRepairTasks(repair.toBuilder().setPageToken(token)))
-                                .getRepairTasks(),
-                        RepairTasksResponse::getNextPageToken)
-                .forEachOrdered(page -> page.getResultsList().forEach(onResult));
+        RepairTasksRequest.Builder request = repair.toBuilder().clearPageToken();
+        if (repair.getRequestId().isEmpty())
+            request.setRequestId(UUID.randomUUID().toString());
+        boolean mayBeApplied = false;
+        do {
+            RepairTasksResponse page;
+            try {
+                page = caller.apply(Request.newBuilder().setRepairTasks(request))
+                        .getRepairTasks();
+            } catch (FenceqException failure) {
+                if (!mayBeApplied && !failure.isOutcomeUnknown()) throw failure;
+                throw new FenceqException(Problems.create(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "the repair may be partly applied; repeat it with requestId=" + request.getRequestId()
+                                        + ". A page failed with " + failure.getMessage()))
+                        .attachCallerStack();
+            }
+            for (RepairResult result : page.getResultsList()) {
+                mayBeApplied |= !repair.getDryRun()
+                        && (!result.hasProblem() || result.getProblem().getCode() == ErrorCode.OUTCOME_UNKNOWN);
+                onResult.accept(result);
+            }
+            request.setPageToken(page.getNextPageToken());
+        } while (!request.getPageToken().isEmpty());
     }
 
     private OrderingKey getOrderingKeyPage(String queue, String orderingKey, String pageToken) {
@@ -242,7 +266,8 @@ public final class FenceqAdmin {
                 .setAction(action)
                 .setReason(reason)
                 .setExpectedTaskId(task.getTaskId())
-                .setExpectedState(task.getState());
+                .setExpectedState(task.getState())
+                .setExpectedAttempt(task.getAttempt());
         return task.hasOrderingKey() ? repair.setOrderingKey(task.getOrderingKey()) : repair;
     }
 

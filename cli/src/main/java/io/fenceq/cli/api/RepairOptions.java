@@ -63,7 +63,9 @@ final class RepairOptions {
                 .setTaskKey(task.getTaskKey())
                 .setReason(reason)
                 .setExpectedTaskId(task.getTaskId())
-                .setExpectedState(task.getState());
+                .setExpectedState(task.getState())
+                .setExpectedAttempt(task.getAttempt());
+        if (task.hasScheduleAt()) repair.setExpectedScheduleAt(task.getScheduleAt());
         if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
         TaskStatus result =
                 command.sendRequest(Request.newBuilder().setRepairTask(repair)).getRepairTask();

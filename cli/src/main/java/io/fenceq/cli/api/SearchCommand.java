@@ -1,6 +1,7 @@
 package io.fenceq.cli.api;
 
 import io.fenceq.cli.output.ExitStatus;
+import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Request;
@@ -33,6 +34,10 @@ public final class SearchCommand extends ApiCommand {
         printResult(matches, this::printMatches);
         if (matches.getTruncated()) printNote("There may be more matches; narrow the search with --prefix.");
         if (matches.getTasksCount() + matches.getOrderingKeysCount() > 0) return ExitStatus.SUCCESS;
+        if (matches.getTruncated()) {
+            printNote(Failures.ERROR_PREFIX + "the search timed out before it had read all queues");
+            return ExitStatus.OUTCOME_UNKNOWN;
+        }
         printNote("No task has the key " + text
                 + ", and no ordering key of that name is paused or has an unfinished task or a history.");
         return ExitStatus.NOT_FOUND;

@@ -1,7 +1,9 @@
 package io.fenceq.cli.api;
 
 import io.fenceq.cli.output.ExitStatus;
+import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
+import io.fenceq.client.FenceqException;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairResult;
@@ -13,6 +15,7 @@ import io.fenceq.protocol.v1.TaskStatus;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +51,12 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
             description = "With --all: only tasks whose last error contains it.")
     String errorText = "";
 
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            description = "With --all: reuse the selection of the dry run or interrupted repair with this ID.")
+    String requestId = "";
+
     @Mixin
     RepairOptions options = new RepairOptions();
 
@@ -59,8 +68,13 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
 
     @Override
     final ExitStatus runCommand() throws IOException {
-        if (taskKey != null && state == null && errorText.isEmpty()) {
-            return options.repairTask(this, TaskCommand.fetchTask(this, queue, taskKey, orderingKey), createRepair());
+        if (taskKey != null && state == null && errorText.isEmpty() && requestId.isEmpty()) {
+            TaskStatus task = TaskCommand.fetchTask(this, queue, taskKey, orderingKey);
+            // A look-up uses the ordering key only to find the partition. A finished task has no enqueuedAt and no key.
+            if (orderingKey == null || !task.hasEnqueuedAt() || orderingKey.equals(task.getOrderingKey()))
+                return options.repairTask(this, task, createRepair());
+            printNote(Failures.ERROR_PREFIX + "taskKey=" + taskKey + " does not have orderingKey=" + orderingKey);
+            return ExitStatus.CONFLICT;
         }
         if (taskKey != null || state == null) throw createUsageError("give either TASK_KEY, or --all and its filters");
         RepairTaskRequest.Builder repair = createRepair();
@@ -72,6 +86,7 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
                 .setReason(options.reason)
                 .setState(state)
                 .setErrorContains(errorText)
+                .setRequestId(requestId.isEmpty() ? UUID.randomUUID().toString() : requestId)
                 .setPageSize(ListingCommand.MAX_PAGE_SIZE);
         if (repair.hasScheduleAt()) selection.setScheduleAt(repair.getScheduleAt());
         if (orderingKey != null) selection.setOrderingKey(orderingKey);
@@ -101,11 +116,21 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
         }
         try {
             visitPages(selection.toBuilder(), this::printRepairs);
-        } finally {
-            printNote("Repaired " + (matchCount - refusalCount) + " of " + matchCount + " matching tasks.");
+        } catch (FenceqException failure) {
+            if (matchCount == refusalCount && !hasUnknownOutcome && !failure.isOutcomeUnknown()) throw failure;
+            printNote(Failures.ERROR_PREFIX + "the repair was interrupted after at least " + (matchCount - refusalCount)
+                    + " tasks: " + failure.getMessage());
+            return reportUnknownOutcome(selection);
         }
-        if (hasUnknownOutcome) return ExitStatus.OUTCOME_UNKNOWN;
+        printNote("Repaired " + (matchCount - refusalCount) + " of " + matchCount + " matching tasks.");
+        if (hasUnknownOutcome) return reportUnknownOutcome(selection);
         return refusalCount == 0 ? ExitStatus.SUCCESS : ExitStatus.CONFLICT;
+    }
+
+    private ExitStatus reportUnknownOutcome(RepairTasksRequest selection) {
+        printNote("To repair the rest of this selection and no other task, repeat the command with --request-id "
+                + selection.getRequestId());
+        return ExitStatus.OUTCOME_UNKNOWN;
     }
 
     private void printRepairs(List<RepairResult> results) {

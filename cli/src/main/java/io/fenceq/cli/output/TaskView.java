@@ -4,8 +4,8 @@ import static io.fenceq.cli.output.TerminalText.escapeText;
 import static io.fenceq.cli.output.TerminalText.quoteShellWord;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.fenceq.protocol.TaskErrors;
 import io.fenceq.protocol.v1.KeyHistoryEntry;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.OrderingKey;
@@ -42,7 +42,7 @@ public final class TaskView {
                     task.hasEnqueuedAt()
                             ? Durations.formatElapsed(System.currentTimeMillis() - task.getEnqueuedAt())
                             : "",
-                    Ascii.truncate(findLastError(task), MAX_LISTED_ERROR_LENGTH, "..."));
+                    Ascii.truncate(TaskErrors.getLastError(task), MAX_LISTED_ERROR_LENGTH, "..."));
         }
         table.printTo(output);
     }
@@ -188,13 +188,5 @@ public final class TaskView {
         }
         output.println("\nHistory of " + escapeText(task.getTaskKey()) + ":");
         table.printTo(output);
-    }
-
-    private static String findLastError(TaskStatus task) {
-        for (TaskEvent event : Lists.reverse(task.getHistoryList())) {
-            if (event.getType() == TaskEvent.Type.FAILED) return event.getDetail();
-            if (event.getType() == TaskEvent.Type.EXPIRED) return "(the lease expired)";
-        }
-        return "";
     }
 }

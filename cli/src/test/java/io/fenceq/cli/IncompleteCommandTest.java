@@ -1,0 +1,108 @@
+package io.fenceq.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.RepairResult;
+import io.fenceq.protocol.v1.RepairTasksResponse;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.SearchTasksResponse;
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.TaskStatus;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs commands against a scripted broker that leaves their work incomplete. */
+@Timeout(120)
+class IncompleteCommandTest {
+    private final StringWriter errors = new StringWriter();
+
+    @Test
+    void reportsAnUnknownOutcomeIfAPageFailsAfterARepair() throws IOException {
+        Function<Request, Response.Builder> broker =
+                request -> request.getRepairTasks().getPageToken().isEmpty()
+                        ? Response.newBuilder()
+                                .setRepairTasks(RepairTasksResponse.newBuilder()
+                                        .addResults(RepairResult.getDefaultInstance())
+                                        .setNextPageToken("1"))
+                        : Problems.createResponse(ErrorCode.PERMISSION_DENIED, "revoked").toBuilder();
+
+        assertEquals(7, runCommand(broker, "task cancel q --all ready --successors release --yes"));
+        assertTrue(errors.toString().matches("(?s).*at least 1 tasks.*--request-id \\S+.*"), errors.toString());
+        assertFalse(errors.toString().contains("Repaired 1 of 1"), errors.toString());
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeIfATruncatedSearchHasNoMatch() throws IOException {
+        var truncated = SearchTasksResponse.newBuilder().setTruncated(true);
+
+        assertEquals(7, runCommand(request -> Response.newBuilder().setSearchTasks(truncated), "search payout-1"));
+        assertTrue(errors.toString().contains("the search timed out"), errors.toString());
+    }
+
+    @Test
+    void repairsNoTaskOfAnotherOrderingKey() throws IOException {
+        var task = TaskStatus.newBuilder().setOrderingKey("account-0").setEnqueuedAt(1);
+
+        assertEquals(
+                4,
+                runCommand(
+                        request -> request.hasGetTask()
+                                ? Response.newBuilder().setGetTask(task)
+                                : Response.newBuilder().setRepairTask(task),
+                        "task cancel q fee --ordering-key account-4 --successors cancel --yes"));
+    }
+
+    /** Returns the exit status. */
+    private int runCommand(Function<Request, Response.Builder> broker, String words) throws IOException {
+        var service = new FenceqGrpc.FenceqImplBase() {
+            @Override
+            public StreamObserver<ClientFrame> openStream(StreamObserver<ServerFrame> output) {
+                output.onNext(ServerFrame.getDefaultInstance());
+                return new StreamObserver<>() {
+                    @Override
+                    public void onNext(ClientFrame frame) {
+                        ServerFrame.Builder answer = ServerFrame.newBuilder();
+                        for (Request request : frame.getRequestsList())
+                            answer.addResponses(broker.apply(request).setId(request.getId()));
+                        output.onNext(answer.build());
+                    }
+
+                    @Override
+                    public void onError(Throwable failure) {}
+
+                    @Override
+                    public void onCompleted() {
+                        output.onCompleted();
+                    }
+                };
+            }
+        };
+        Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .addService(service)
+                .build()
+                .start();
+        try {
+            return FenceqCommand.createCommandLine()
+                    .setErr(new PrintWriter(errors))
+                    .execute((words + " --timeout=1m --address=127.0.0.1:" + server.getPort()).split(" ", -1));
+        } finally {
+            server.shutdownNow();
+        }
+    }
+}

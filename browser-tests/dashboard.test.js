@@ -117,6 +117,7 @@ async function searchText(page, text) {
 const waitForHeading = (page, text) => page.getByRole("heading", { level: 1 }).filter({ hasText: text }).waitFor();
 const saveScreenshot = (page, name) =>
   page.screenshot({ path: getPath(`target/screenshots/${name}.png`), animations: "disabled" });
+const readNotice = (page, text) => page.locator("#notice").filter({ hasText: text }).textContent();
 const clickButton = (scope, name) => scope.getByRole("button", { name, exact: true }).click();
 
 async function confirmAction(page, name) {
@@ -173,6 +174,51 @@ test("cancels only after a choice for the successors, and pauses a key", async (
     await waitForHeading(page, "awaiting worker");
     await searchText(page, "payout-1");
     await waitForHeading(page, "cancelled");
+  });
+});
+
+test("refuses to cancel successors that its dialog has not counted", async () => {
+  await createBlockedKey("transfers", "sender-1", ["transfer-1", "transfer-2"], "account closed");
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "transfer-1");
+    await clickButton(page, "Cancel task");
+    await page.getByLabel("(now 1 task)").check();
+    await callApi("POST", "queues/transfers/tasks", { taskKey: "transfer-3", orderingKey: "sender-1", payload: "" });
+    await clickButton(page.getByRole("dialog"), "Cancel task");
+    assert.match(await readNotice(page, "transfer-1"), /has 2 successors/);
+    assert.equal((await callApi("GET", "queues/transfers")).counts.cancelled, 0);
+
+    await clickButton(page, "Cancel task");
+    await page.getByLabel("(now 2 tasks)").check();
+    await clickButton(page.getByRole("dialog"), "Cancel task");
+    assert.match(await readNotice(page, "is cancelled"), /with 2 later tasks/);
+  });
+});
+
+test("retries no task that was blocked after its dialog opened", async () => {
+  await createBlockedKey("debits", "debtor-1", ["debit-1"], "bank timeout");
+  const blockAgain = async () => {
+    await callApi("POST", "queues/debits/tasks/debit-1/repair", { action: "retry", orderingKey: "debtor-1" });
+    const { tasks } = await callApi("POST", "leases", { queues: ["debits"], waitMillis: 20_000 });
+    await callApi("POST", "leases/fail", { receipt: tasks[0].receipt, error: "paid, do not retry", permanent: true });
+  };
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "debit-1");
+    await clickButton(page, "Retry task");
+    await blockAgain();
+    await clickButton(page.getByRole("dialog"), "Retry task");
+    assert.match(await readNotice(page, "debit-1"), /TASK_STATE_CONFLICT/);
+
+    await searchText(page, "debits");
+    await clickButton(page, "Retry tasks…");
+    await page.getByRole("button", { name: "Retry 1 task" }).waitFor();
+    await blockAgain();
+    await clickButton(page, "Retry 1 task");
+    await page
+      .locator("#notice")
+      .getByText(/^Repaired \d+ tasks? of queue debits\.$/)
+      .waitFor();
+    assert.equal((await callApi("GET", "queues/debits")).counts.blocked, 1);
   });
 });
 

@@ -69,22 +69,30 @@ export function createTaskButtons(task) {
 
 /** The repair is refused if the task has changed since it was shown. */
 function confirmRepair(action, task) {
+  const shownSuccessors = {};
   const sendRepair = async (fields) => {
+    const cancelsSuccessors = fields.successors === "cancelSuccessors";
     const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
       ...fields,
+      ...(cancelsSuccessors && shownSuccessors),
       action,
       scheduleAt: fields.scheduleAt && Date.parse(`${fields.scheduleAt}Z`),
       orderingKey: task.orderingKey,
       expectedTaskId: task.taskId,
       expectedState: task.state,
+      expectedAttempt: task.attempt,
+      expectedScheduleAt: task.scheduleAt,
     });
-    return `Task ${task.taskKey} is ${formatConstant(result.state)}.`;
+    const successorText = cancelsSuccessors
+      ? `, with ${formatTaskCount(shownSuccessors.expectedSuccessorCount, "later")}`
+      : "";
+    return `Task ${task.taskKey} is ${formatConstant(result.state)}${successorText}.`;
   };
   showConfirmation(
     `${REPAIR_LABELS[action]}?`,
     [
       describeTask(task),
-      action === "cancel" && createSuccessorChoice(task),
+      action === "cancel" && createSuccessorChoice(task, shownSuccessors),
       action === "reschedule" && createTimeInput(task.scheduleAt),
       createReasonInput("the task's history"),
     ],
@@ -102,8 +110,8 @@ function createTimeInput(millis) {
   );
 }
 
-/** Cancelling the successors is offered only once they are counted. */
-function createSuccessorChoice(task) {
+/** Cancelling the successors is offered only once they are counted. `shownSuccessors` gets the request's conditions. */
+function createSuccessorChoice(task, shownSuccessors) {
   if (!task.orderingKey || task.state === "scheduled") {
     const input = createElement("input", { type: "hidden", name: "successors", value: "releaseSuccessors" });
     return createElement("p.muted", "A cancelled task never runs. No other task waits for this one.", input);
@@ -114,7 +122,8 @@ function createSuccessorChoice(task) {
   const cancelText = createElement("span", "Counting…");
   cancelInput.disabled = true;
   countSuccessors(task).then(
-    (count) => {
+    ({ count, maxSuccessorId }) => {
+      Object.assign(shownSuccessors, { expectedSuccessorCount: count, maxSuccessorId });
       cancelInput.disabled = count > MAX_CANCELLED_SUCCESSORS;
       cancelText.textContent = cancelInput.disabled
         ? `Cannot be cancelled with it (more than ${formatTaskCount(MAX_CANCELLED_SUCCESSORS)})`
@@ -130,17 +139,17 @@ function createSuccessorChoice(task) {
 }
 
 async function countSuccessors({ queue, orderingKey, taskId }) {
-  let count = 0;
+  const successorIds = new Set();
   let pageToken = taskId;
-  while (pageToken && count <= MAX_CANCELLED_SUCCESSORS) {
+  while (pageToken && successorIds.size <= MAX_CANCELLED_SUCCESSORS) {
     const parameters = { pageToken, pageSize: MAX_CANCELLED_SUCCESSORS };
     const key = await fetchResource(["queues", queue, "keys", orderingKey], parameters);
     // A dead-lettered task precedes the key's current task.
-    if (BigInt(key.currentTask?.taskId ?? 0) > BigInt(taskId)) return 1 + key.successorCount;
-    count += key.successors.length;
+    if (BigInt(key.currentTask?.taskId ?? 0) > BigInt(pageToken)) successorIds.add(key.currentTask.taskId);
+    for (const successor of key.successors) successorIds.add(successor.taskId);
     pageToken = key.nextPageToken;
   }
-  return count;
+  return { count: successorIds.size, maxSuccessorId: [taskId, ...successorIds].at(-1) };
 }
 
 /** Each read is audited, so the payload is fetched once, into a dialog that no refresh touches. */

@@ -4,6 +4,7 @@ import { sendChange } from "./api.js";
 import { createReasonInput, formatFailure, showConfirmation, showFailure, showNotice, showSuccess } from "./dialogs.js";
 import { createButton, createElement, createUserText, formatConstant, formatCount, formatTaskCount } from "./dom.js";
 import { isActionAllowed } from "./scope.js";
+import { findLastError } from "./task-errors.js";
 
 const PAGE_SIZE = 500;
 const MAX_PREVIEWED_TASKS = 20_000;
@@ -29,9 +30,13 @@ function isRepairRunning() {
   return sessionStorage.getItem(PROGRESS_ITEM) !== null;
 }
 
-/** The repair can be confirmed only when the preview is that of the current filter. */
+/**
+ * The repair can be confirmed only when the preview is that of the current filter. All requests of the dialog have one
+ * request ID, so the repair changes no task that the preview has not counted.
+ */
 function confirmRepair(queue, state, verb) {
-  const selection = { action: verb.toLowerCase(), state };
+  const requestId = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  const selection = { action: verb.toLowerCase(), state, requestId };
   const submitButton = createElement("button.primary", verb);
   const preview = createElement("div.preview", { "aria-live": "polite" });
   const oninput = () => schedulePreview(TYPING_PAUSE_MILLIS);
@@ -75,7 +80,7 @@ async function countMatches(queue, fields, isCurrent) {
   while (!matches.isComplete && matches.count < MAX_PREVIEWED_TASKS && isCurrent()) {
     const page = await repairPage(queue, { ...fields, dryRun: true }, pageToken);
     for (const { task } of page.results) {
-      const error = task.history.findLast(({ type }) => type === "failed")?.detail || "(no error)";
+      const error = findLastError(task) || "(no error)";
       matches.countsByError.set(error, (matches.countsByError.get(error) ?? 0) + 1);
     }
     matches.count += page.results.length;

@@ -19,6 +19,7 @@ import {
   getPageToken,
 } from "./dom.js";
 import { searchKey } from "./scope.js";
+import { findLastError } from "./task-errors.js";
 
 const PAGE_SIZE = 25;
 const DAY_MILLIS = 86_400_000;
@@ -199,11 +200,6 @@ function describeStatus({ status, currentTask }) {
     keyPaused: "waits until the key is resumed",
     queuePaused: `waits until queue ${currentTask.queue} is resumed`,
   }[status];
-}
-
-function findLastError(task) {
-  const event = task.history.findLast(({ type }) => type === "failed" || type === "expired");
-  return event?.type === "expired" ? "The lease expired." : (event?.detail ?? "");
 }
 
 /** Groups the events by attempt, the latest first. */

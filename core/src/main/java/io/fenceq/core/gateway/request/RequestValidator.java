@@ -331,6 +331,11 @@ public final class RequestValidator {
         checkRescheduling(repair.getAction(), repair.hasScheduleAt(), repair.getScheduleAt());
         checkTaskKeys(repair.getQueue(), repair.getTaskKey(), repair.hasOrderingKey(), repair.getOrderingKey());
         checkAction(repair.getAction(), repair.getSuccessors(), repair.getReason());
+        if ((repair.hasExpectedSuccessorCount() || repair.hasMaxSuccessorId())
+                && repair.getSuccessors() != SuccessorAction.CANCEL_SUCCESSORS) {
+            throw new InvalidRequestException(
+                    "expectedSuccessorCount and maxSuccessorId require successors=cancelSuccessors");
+        }
     }
 
     private void checkBulkRepair(RepairTasksRequest repair) {

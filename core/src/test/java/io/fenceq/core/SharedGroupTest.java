@@ -29,6 +29,7 @@ import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One ordering group of many queues with several partitions, on default settings. */
@@ -242,6 +243,21 @@ class SharedGroupTest {
                         .getGetQueue()
                         .getCounts()
                         .getCompleted());
+    }
+
+    @Test
+    void reportsATaskAsNewOnlyToTheGatewayThatCreatedIt() {
+        ShardRequest.Builder enqueue =
+                createEnqueueFromCache(lookUpQueue(LAST_QUEUE)).setIsInDoubt(true);
+
+        assertEquals(
+                List.of(false, true, false),
+                Stream.of(7, 8, 7)
+                        .map(prefix -> callOwner(enqueue.setCallIdPrefix(prefix))
+                                .getResponse()
+                                .getEnqueueTask()
+                                .getDuplicate())
+                        .toList());
     }
 
     private QueueDescriptor lookUpQueue(String name) {

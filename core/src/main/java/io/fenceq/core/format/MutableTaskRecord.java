@@ -25,6 +25,7 @@ public final class MutableTaskRecord {
     public int failureCount;
     public long deadlineMillis;
     public int enqueueCallId;
+    public int enqueueCallIdPrefix;
     public int completionCallId;
     public long queueId;
     public String taskKey = "";
@@ -69,6 +70,7 @@ public final class MutableTaskRecord {
         failureCount = record.getFailureCount();
         deadlineMillis = record.getDeadlineMillis();
         enqueueCallId = record.getEnqueueCallId();
+        enqueueCallIdPrefix = record.getEnqueueCallIdPrefix();
         completionCallId = record.getCompletionCallId();
         queueId = record.getQueueId();
         taskKey = record.getTaskKey();
@@ -176,6 +178,7 @@ public final class MutableTaskRecord {
         writeVarint(output, TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);
         writeVarint(output, TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
         if (isUnconfirmed) output.writeBool(TaskRecord.IS_UNCONFIRMED_FIELD_NUMBER, true);
+        writeFixed32(output, TaskRecord.ENQUEUE_CALL_ID_PREFIX_FIELD_NUMBER, enqueueCallIdPrefix);
         writeVarint(output, TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
         for (int i = 0; i < extensionIds.size(); i++)
             output.writeFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));

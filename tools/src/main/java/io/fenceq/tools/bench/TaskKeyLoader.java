@@ -138,6 +138,7 @@ public final class TaskKeyLoader {
                 .setDeadlineMillis(expiresAtMillis)
                 .setContentDigest(random.nextLong())
                 .setEnqueueCallId(random.nextInt())
+                .setEnqueueCallIdPrefix(random.nextInt())
                 .setCompletionCallId(random.nextInt())
                 .addHistory(TaskEvent.newBuilder()
                         .setType(TaskEvent.Type.LEASED)

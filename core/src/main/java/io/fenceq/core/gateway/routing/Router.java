@@ -112,7 +112,8 @@ public final class Router {
 
     /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
     public void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
-        request.setTransitMillis(call.transitMillis);
+        request.setTransitMillis(call.transitMillis)
+                .setCallIdPrefix(Long.hashCode(membership.getIncarnation() + gatewayIndex));
         if (call.selection != null) request.setSelection(call.selection);
         if (call.isOverShare) request.setIsOverGatewayShare(true);
         if (request.hasRequest() && Permissions.needsCaller(call.principal, request.getRequest())) {

@@ -87,7 +87,8 @@ public final class TaskLifecycle implements DeadlineHandler {
             EnqueueTaskRequest request,
             long contentDigest,
             ByteString keyRow,
-            int callId) {
+            int callId,
+            int callIdPrefix) {
         TaskBody.Builder body = TaskBody.newBuilder().setPayload(request.getPayload());
         if (request.getHeadersCount() > 0) body.putAllHeaders(request.getHeadersMap());
         task.body = body.build();
@@ -99,6 +100,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.keyRow = keyRow;
         record.contentDigest = contentDigest;
         record.enqueueCallId = callId;
+        record.enqueueCallIdPrefix = callIdPrefix;
         record.bodyBytes = task.body.getSerializedSize();
         record.enqueuedAt = storage.context.getWallMillis();
         record.runAt = request.getRunAt();

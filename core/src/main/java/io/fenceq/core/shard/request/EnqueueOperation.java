@@ -254,7 +254,10 @@ final class EnqueueOperation extends RequestOperation {
 
     private EnqueueTaskResponse enqueue(Item item) {
         DeduplicationRow deduplication = item.deduplication;
-        boolean isApplied = item.task.exists() && isOwnEffect(item.task.record.enqueueCallId, item.callId);
+        int storedPrefix = item.task.record.enqueueCallIdPrefix;
+        boolean isApplied = item.task.exists()
+                && isOwnEffect(item.task.record.enqueueCallId, item.callId)
+                && (storedPrefix == 0 || storedPrefix == request.getCallIdPrefix());
         DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);
         if (original != null) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
@@ -270,7 +273,13 @@ final class EnqueueOperation extends RequestOperation {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
         } else if (!isApplied) {
             shard.lifecycle.createTask(
-                    item.task, item.partition, item.request, item.contentDigest, item.keyRow, item.callId);
+                    item.task,
+                    item.partition,
+                    item.request,
+                    item.contentDigest,
+                    item.keyRow,
+                    item.callId,
+                    request.getCallIdPrefix());
             if (deduplication != null) {
                 deduplication.openWindow(
                         item.task, item.request.getDeduplication().getWindowMillis());

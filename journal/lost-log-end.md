@@ -16,3 +16,6 @@ The marker is lowered, with an fsync, before a truncation. The [segment list](lo
 zeros in exactly those entries then look like a torn write, as with a disk that ignores fsync. The name of the node's marker file tells whether the last start kept these records, so data of 0.4.0 raises no alarm.
 
 **Tests.** `ReplicaIntegrityTest.waitsForTheCompleteLogAfterLosingTheEndOfItsOwn`. `GroupStorageTest` crashes at every fsync, and `RecoverySimulationTest` shortens logs among its other faults.
+
+The first version let a store whose logs were all deleted start as a new group, because an empty suspect replica is what initialization sees too. A replica that finds a loss now also saves that
+entries have existed; `doesNotTakeTheLossOfEveryLogForANewGroup` shows it.

@@ -61,9 +61,10 @@ public final class VoteState {
                 .clearIsResumedCopy());
     }
 
-    /** A copy that no survey has counted yet remains a copy. */
+    /** Records that the replica has lost entries, so that an empty log does not look like a new group. */
     public void markAsSuspect() throws IOException {
-        if (isIntact() || vote.getIsSurveyedCopy()) setIntact(false);
+        recordThatEntriesExist();
+        setIntact(false);
     }
 
     public void setCheckpointIndex(long index) throws IOException {

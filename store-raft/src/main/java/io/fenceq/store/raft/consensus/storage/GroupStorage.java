@@ -86,7 +86,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
                 context.onFatalError());
         try {
             checkState(appliedIndex, state.lastEntry());
-            finishRecovery(progress, state);
+            finishRecovery(progress, state, isProgressExpected || progress != null);
         } catch (IOException e) {
             log.close();
             throw e;
@@ -110,11 +110,16 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     }
 
     /** Saves any suspicion before it overwrites the evidence. */
-    private void finishRecovery(ProgressMarker.@Nullable Progress progress, StatePosition state) throws IOException {
+    private void finishRecovery(
+            ProgressMarker.@Nullable Progress progress, StatePosition state, boolean isManifestExpected)
+            throws IOException {
         long checkpointIndex = Math.min(votes.getRecord().getCheckpointIndex(), state.storedIndex());
         saveCheckpointIndex(checkpointIndex);
-        String loss = progress == null ? null : findLoss(progress);
+        String loss = isManifestExpected ? log.findLoss() : null;
+        if (loss == null && progress != null) loss = findLoss(progress);
+        // A copy of a running node is often in this condition, and remains a copy.
         if (loss == null
+                && !votes.getRecord().getIsCopy()
                 && state.storedIndex()
                         > Math.max(checkpointIndex, getLastEntry().getIndex())) {
             loss = "the state has applied entry " + Positions.format(state.lastEntry()) + ", but the log in "
@@ -136,7 +141,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     }
 
     private @Nullable String findLoss(ProgressMarker.Progress progress) {
-        if (log.findLoss() != null) return log.findLoss();
+
         if (ProgressMarker.computeVoteSequence(votes.getRecord()) < progress.voteSequence()) {
             return directory.resolve(VOTE_FILE) + " is missing or outdated";
         }

@@ -187,6 +187,25 @@ final class ReplicaIntegrityTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotTakeTheLossOfEveryLogForANewGroup(boolean isCopy) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1, List.of("a"))) {
+            cluster.startReplica("a").host.initializeCluster();
+            Path backup = cluster.createBackup("a");
+            cluster.crashReplica("a");
+            if (isCopy) TestFiles.copyDirectory(backup, cluster.getDataDirectory("a"));
+            Disk.deleteDirectory(cluster.getLogDirectory("a"));
+
+            TestReplica replica = cluster.startReplica("a");
+            waitUntil(
+                    "a leads or reports the loss",
+                    () -> replica.getLog().isLeader()
+                            || !replica.host.recoverMajority(false).isEmpty());
+            assertEquals(Optional.empty(), cluster.findLeader());
+        }
+    }
+
     @Test
     void staysIntactAfterAChangeOfPermissions() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {

@@ -133,9 +133,9 @@ public final class NodeIdentity {
                 && !FileIdentity.hasIdentity(marker, record.getMarkerIdentity()::equals);
     }
 
-    /** Returns whether the release of the last start maintained each group's segment list and progress marker. */
+    /** Returns false if the last start was by a release without segment lists and progress markers. */
     public boolean hasProgressMarkers() {
-        return record.getMarkerName().startsWith(VERSION_2_MARKER_PREFIX);
+        return record.getMarkerName().isEmpty() || record.getMarkerName().startsWith(VERSION_2_MARKER_PREFIX);
     }
 
     /** Returns whether this node was the only initial member, and has lost its data since. */

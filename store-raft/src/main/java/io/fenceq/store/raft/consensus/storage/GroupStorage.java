@@ -141,7 +141,6 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     }
 
     private @Nullable String findLoss(ProgressMarker.Progress progress) {
-
         if (ProgressMarker.computeVoteSequence(votes.getRecord()) < progress.voteSequence()) {
             return directory.resolve(VOTE_FILE) + " is missing or outdated";
         }

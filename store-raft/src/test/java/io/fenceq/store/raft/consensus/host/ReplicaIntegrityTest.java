@@ -12,6 +12,7 @@ import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.LogSegment;
 import io.fenceq.store.raft.consensus.log.TestFiles;
 import io.fenceq.store.testing.KnownIssue;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -229,6 +231,13 @@ final class ReplicaIntegrityTest {
         cluster.crashReplica("c");
         cluster.commitCommands(10, 100);
         cluster.assertNothingLost();
+        long committedIndex = cluster.getReplica("a").getState().getAppliedIndex();
+        File progressDirectory =
+                cluster.getLogDirectory("a").resolveSibling("progress").toFile();
+        waitUntil(
+                "a has saved the committed index",
+                () -> Stream.of(progressDirectory.list())
+                        .anyMatch(name -> Long.parseLong(name.substring(name.lastIndexOf('-') + 1)) >= committedIndex));
         if (isStateFlushed) cluster.getReplica("b").getState().flushState().join();
         cluster.crashReplica("b");
         cluster.crashReplica("a");

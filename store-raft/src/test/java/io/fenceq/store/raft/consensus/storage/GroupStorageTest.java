@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,15 @@ final class GroupStorageTest {
 
         for (int startCount = 0; startCount < 2; startCount++)
             assertEquals(Condition.SUSPECT, readStatus().getCondition());
+    }
+
+    @Test
+    void detectsACopyThatLacksTheNodeRecord() throws IOException {
+        createIntactStorage();
+        TestFiles.copyDirectory(directory, backup);
+        Files.delete(backup.resolve("node"));
+        TestFiles.copyDirectory(backup, directory);
+        assertEquals(Condition.SUSPECT, readStatus().getCondition());
     }
 
     @Test
@@ -177,6 +188,8 @@ final class GroupStorageTest {
             appendEntry(storage);
         }
         assertEquals(Condition.INTACT, readStatus().getCondition());
+        // Birth times advance with the kernel's tick, so a copy must be made in a later one.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
     }
 
     private static void appendEntry(GroupStorage storage) {

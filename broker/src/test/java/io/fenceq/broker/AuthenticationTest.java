@@ -171,6 +171,10 @@ class AuthenticationTest {
         waitUntil(() -> tokens.findEntry(BILLING.token().id()) == null);
         enqueueTask("first");
         assertProblem(401, "UNAUTHENTICATED", poll.get());
+        // The wait is shorter than the lease, so only a release makes the task available.
+        String leases = send(ADMIN.text(), "POST", "/v1/leases", "{'queues':['billing.*'],'waitMillis':20000}")
+                .body();
+        assertTrue(leases.contains("first"), leases);
     }
 
     @Test

@@ -145,6 +145,12 @@ final class TestBroker implements AutoCloseable {
         return httpClient.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
     }
 
+    HttpResponse<String> sendSqsAction(String action, String input) throws Exception {
+        return send(HttpRequest.newBuilder(getUri("/"))
+                .header("X-Amz-Target", "AmazonSQS." + action)
+                .POST(HttpRequest.BodyPublishers.ofString(input)));
+    }
+
     /** Sends a request that must succeed, and returns its result. */
     JsonNode call(String method, String target, String body) throws Exception {
         HttpResponse<String> response = send(method, target, body);

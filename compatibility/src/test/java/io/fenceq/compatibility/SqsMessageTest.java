@@ -305,6 +305,42 @@ class SqsMessageTest extends SqsTestBase {
     }
 
     @Test
+    void keepsAHandleValidAfterAVisibilityTimeoutOfZero() {
+        String url = createQueue("zero-visibility");
+        sendMessage(url, "g", "1", "payout");
+        Message message = receiveMessage(url, "payout");
+        changeVisibility(url, message, 0);
+        deleteMessage(url, message);
+        assertEquals(List.of(), drainBodies(url));
+    }
+
+    @Test
+    void failsOnlyTheEntryWhoseAttributesAreTooLarge() {
+        String url = createQueue("large-attributes");
+        var valid = SendMessageBatchRequestEntry.builder()
+                .id("valid")
+                .messageGroupId("g")
+                .messageDeduplicationId("1")
+                .messageBody("payout")
+                .build();
+        var attribute = MessageAttributeValue.builder()
+                .dataType("String")
+                .stringValue("x".repeat(70_000))
+                .build();
+        var invalid = valid.toBuilder()
+                .id("invalid")
+                .messageDeduplicationId("2")
+                .messageAttributes(Map.of("a", attribute))
+                .build();
+        assertEquals(
+                List.of("invalid"),
+                sqs.sendMessageBatch(request -> request.queueUrl(url).entries(valid, invalid)).failed().stream()
+                        .map(failure -> failure.id())
+                        .toList());
+        assertEquals(List.of("payout"), drainBodies(url));
+    }
+
+    @Test
     void receivesTasksOfNativeProducers() {
         String url = createQueue("native");
         try (var client = FenceqClient.connect(cluster.getAddress())) {

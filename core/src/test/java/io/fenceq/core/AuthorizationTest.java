@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The queues billing.charges and risk.reviews share the ordering group "payments". */
 class AuthorizationTest {
@@ -76,6 +77,22 @@ class AuthorizationTest {
         assertNotEquals(
                 PERMISSION_DENIED,
                 broker.await(broker.submit(ownRequest)).getProblem().getCode());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "update_queue {queue: 'billing.own'",
+                "create_queue {queue: 'billing.new' ordering_group: 'billing.own'"
+            })
+    void requiresTheTargetOfARedrivePolicyLabelInTheScope(String change) {
+        broker.setPrincipal(new Principal("billing", "ID", ALL_ACTIONS, List.of("billing*")));
+        String template =
+                change + " labels {key: 'sqs:attribute:RedrivePolicy' value: '{\"deadLetterTargetArn\": \"$\"}'}}";
+        for (String arn : List.of("arn:risk.fifo", "risk.fifo", "billing.fifo:risk.fifo", "arn:risk\\\\u002efifo")) {
+            broker.assertFails(PERMISSION_DENIED, template.replace("$", arn));
+        }
+        broker.call(template.replace("$", "arn:billing-dead.fifo"));
     }
 
     @Test

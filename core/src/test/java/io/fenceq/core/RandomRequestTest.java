@@ -66,6 +66,15 @@ class RandomRequestTest {
                 broker.await(broker.submit(request.build())).getProblem().getCode());
     }
 
+    @Test
+    void refusesALabelThatUtf8CannotEncode() {
+        Request.Builder request = Request.newBuilder();
+        request.getUpdateQueueBuilder().setQueue("q0").putLabels("a", "\ud83d");
+        assertEquals(
+                ErrorCode.INVALID_ARGUMENT,
+                broker.await(broker.submit(request.build())).getProblem().getCode());
+    }
+
     @ParameterizedTest
     @MethodSource("createSeeds")
     void answersEveryRequestOnce(long seed) {

@@ -12,7 +12,9 @@ import io.fenceq.core.gateway.Gateway;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.netty.channel.EventLoop;
@@ -82,6 +84,17 @@ public final class GatewayAccess {
         return call.response;
     }
 
+    /** Makes a call with the broker's own rights, which continues after {@code exchange} has ended. Its result is ignored. */
+    public void submitDetachedRequest(Exchange exchange, Request request) {
+        RoleLoop<Gateway> loop = getGatewayLoop(exchange);
+        loop.execute(() -> requireNonNull(loop.getRole()).submit(Principal.ANONYMOUS, request, response -> {}));
+    }
+
+    /** Stops charging the responses that {@code exchange} has received so far, which it will not send. */
+    public void releaseResponses(Exchange exchange) {
+        largeResponses.releaseResponses(exchange);
+    }
+
     private final class UnaryCall implements UnaryEnqueueScheduler.Call {
         final RoleLoop<Gateway> loop;
         final CompletableFuture<Response> response = new CompletableFuture<>();
@@ -138,6 +151,19 @@ public final class GatewayAccess {
             isEnded = true;
             // A poll can wait for longer than its token is valid. Other responses must still tell what was applied.
             Problem revocation = result.hasLeaseTasks() ? accessControl.findRevocation(principal) : null;
+            // A repeat of a request ID returns leases that the worker may already hold.
+            if (revocation != null
+                    && request != null
+                    && request.getLeaseTasks().getRequestId().isEmpty()) {
+                for (LeasedTask task : result.getLeaseTasks().getTasksList()) {
+                    var release = ReleaseTaskRequest.newBuilder()
+                            .setReceipt(task.getReceipt())
+                            .setUndelivered(true);
+                    submitDetachedRequest(
+                            exchange,
+                            Request.newBuilder().setReleaseTask(release).build());
+                }
+            }
             Response checkedResult = revocation == null
                     ? result
                     : Response.newBuilder().setProblem(revocation).build();

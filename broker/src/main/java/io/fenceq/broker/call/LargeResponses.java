@@ -5,6 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceq.broker.config.ClientLimits;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.core.common.MemoryBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ final class LargeResponses {
     /** The responses that are encoded or being encoded. The others wait for their turn. */
     private final MemoryBudget encodedBudget;
 
+    private final Map<Exchange, List<Transmission>> transmissionsByExchange = new ConcurrentHashMap<>();
+
     LargeResponses(MemoryBudget outputBudget) {
         this.outputBudget = outputBudget;
         encodedBudget = new MemoryBudget(outputBudget.getLimitBytes());
@@ -27,8 +33,17 @@ final class LargeResponses {
     /** Runs {@code encoder} unless the call ends first. Call it on the event loop of {@code exchange}. */
     void sendResponse(Exchange exchange, int messageBytes, Runnable encoder) {
         var transmission = new Transmission(exchange, messageBytes);
-        exchange.addEndListener(transmission::releaseBytes);
+        transmissionsByExchange
+                .computeIfAbsent(exchange, key -> new ArrayList<>(1))
+                .add(transmission);
+        exchange.addEndListener(() -> releaseResponses(exchange));
         transmission.encodeWithinBudget(encoder);
+    }
+
+    /** An encoder that still waits for its turn never runs. */
+    void releaseResponses(Exchange exchange) {
+        List<Transmission> transmissions = transmissionsByExchange.remove(exchange);
+        if (transmissions != null) transmissions.forEach(Transmission::releaseBytes);
     }
 
     private final class Transmission {

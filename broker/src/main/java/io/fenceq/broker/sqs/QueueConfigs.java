@@ -69,11 +69,15 @@ final class QueueConfigs {
                         }));
     }
 
-    CompletableFuture<QueueConfig> getConfig(SqsCall call, String queue) {
+    private CompletableFuture<QueueConfig> getConfig(SqsCall call, String queue) {
+        QueueConfig config = findCachedConfig(queue);
+        return config != null ? completedFuture(config) : loadConfig(call, queue);
+    }
+
+    @Nullable
+    QueueConfig findCachedConfig(String queue) {
         CachedConfig cached = configsByQueue.getIfPresent(queue);
-        return cached != null && cached.config != null && System.nanoTime() - cached.readNanos < TIME_TO_LIVE.toNanos()
-                ? completedFuture(cached.config)
-                : loadConfig(call, queue);
+        return cached != null && System.nanoTime() - cached.readNanos < TIME_TO_LIVE.toNanos() ? cached.config : null;
     }
 
     /** Returns the current configuration. */

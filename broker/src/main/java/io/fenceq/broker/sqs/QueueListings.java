@@ -41,8 +41,12 @@ final class QueueListings {
     static CompletableFuture<?> listSourceQueues(SqsCall call, ListSourceQueuesInput input) {
         String target = SqsNames.parseQueueUrl(input.queueUrl());
         Predicate<Queue> isSource = queue -> {
-            RedrivePolicy policy = QueueConfig.readConfig(queue).redrivePolicy();
-            return policy != null && policy.getTargetQueue().equals(target);
+            try {
+                RedrivePolicy policy = QueueConfig.readConfig(queue).redrivePolicy();
+                return policy != null && policy.getTargetQueue().equals(target);
+            } catch (SqsException malformedLabel) {
+                return false; // Such a queue refuses every receive, so it moves no message.
+            }
         };
         var listing = new QueueListings(call, isSource, input.maxResults());
         return call.getQueue(target).thenCompose(queue -> listing.readPages("", input.nextToken(), "queueUrls"));

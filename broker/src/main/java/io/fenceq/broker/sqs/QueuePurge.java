@@ -49,6 +49,7 @@ final class QueuePurge {
             }
             if (page.getNextPageToken().isEmpty()) return CompletableFuture.completedFuture(true);
             request.getRepairTasksBuilder().setPageToken(page.getNextPageToken());
+            call.releaseResponses();
             return purgeQueue(call, request);
         });
     }

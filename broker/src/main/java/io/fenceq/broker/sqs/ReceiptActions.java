@@ -75,7 +75,10 @@ final class ReceiptActions {
                         call,
                         receipt,
                         current -> Request.newBuilder()
-                                .setReleaseTask(ReleaseTaskRequest.newBuilder().setReceipt(current)))
+                                .setReleaseTask(ReleaseTaskRequest.newBuilder()
+                                        .setReceipt(current)
+                                        .setKeepReceipt(true)
+                                        .setRequestId(call.getInvocationId())))
                 : call.submitRequest(Request.newBuilder()
                         .setExtendLease(ExtendLeaseRequest.newBuilder()
                                 .setReceipt(receipt)

@@ -1,5 +1,7 @@
 package io.fenceq.broker.sqs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
@@ -23,6 +25,7 @@ record RedrivePolicy(String targetArn, int maxReceiveCount) {
         Integer count = Ints.tryParse(hasCount ? json.path(COUNT_FIELD).asText() : "" + DEFAULT_MAX_RECEIVE_COUNT);
         if (json.size() != (hasCount ? 2 : 1)
                 || !SqsNames.isFifoName(SqsNames.parseQueueArn(targetArn))
+                || !UTF_8.newEncoder().canEncode(targetArn)
                 || count == null
                 || count < 1
                 || count > MAX_RECEIVE_COUNT) {

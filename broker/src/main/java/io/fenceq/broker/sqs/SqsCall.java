@@ -31,6 +31,19 @@ final class SqsCall {
         return submitRequest(request).thenApply(SqsCall::checkResponse);
     }
 
+    /** Submits {@code request} once the SQS response is written, and never if the connection has closed before it. */
+    void submitAfterResponse(Request.Builder request) {
+        if (exchange.isEnded()) return;
+        exchange.addEndListener(() -> {
+            if (exchange.getResponseBytes() > 0) gatewayAccess.submitDetachedRequest(exchange, request.build());
+        });
+    }
+
+    /** Frees the output budget of the native responses so far. No request may be pending. */
+    void releaseResponses() {
+        gatewayAccess.releaseResponses(exchange);
+    }
+
     CompletableFuture<Queue> getQueue(String queue) {
         return executeRequest(Request.newBuilder()
                         .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue)))

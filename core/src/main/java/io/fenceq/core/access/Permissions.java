@@ -20,6 +20,9 @@ import io.fenceq.protocol.v1.Request.OperationCase;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TokenPermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Permissions {
     private static final int MAX_QUOTED_CHARS = 255;
+    private static final String REDRIVE_POLICY_LABEL = "sqs:attribute:RedrivePolicy";
+
+    /** Matches the last part of an ARN in a JSON string without escapes. */
+    private static final Pattern QUEUE_OF_ARN = Pattern.compile("[:\"]([\\w-]++\\.fifo)(?=\")");
+
     private static final ImmutableSet<OperationCase> PREFIX_OPERATIONS = Sets.immutableEnumSet(
             OperationCase.LIST_QUEUES,
             OperationCase.LIST_BACKLOGS,
@@ -86,7 +94,8 @@ public final class Permissions {
                 findSettingsProblem(
                         principal,
                         request.getUpdateQueue().getQueue(),
-                        request.getUpdateQueue().getSettings());
+                        request.getUpdateQueue().getSettings(),
+                        request.getUpdateQueue().getLabelsMap());
             case SET_RATE_LIMIT ->
                 findRateLimitProblem(
                         principal, Action.ADMINISTER, request.getSetRateLimit().getRateLimit());
@@ -220,18 +229,33 @@ public final class Permissions {
 
     /** A queue can hold up the ordering keys of its whole group, so the group's name must be within reach too. */
     private static @Nullable Problem findCreationProblem(Principal principal, CreateQueueRequest creation) {
-        Problem problem = findSettingsProblem(principal, creation.getQueue(), creation.getSettings());
+        Problem problem =
+                findSettingsProblem(principal, creation.getQueue(), creation.getSettings(), creation.getLabelsMap());
         return problem != null || creation.getOrderingGroup().isEmpty()
                 ? problem
                 : findReachProblem(principal, "orderingGroup", creation.getOrderingGroup());
     }
 
     /** A queue can use up a shared rate limit, so the limit's name must be within reach too. */
-    private static @Nullable Problem findSettingsProblem(Principal principal, String queue, QueueSettings settings) {
+    private static @Nullable Problem findSettingsProblem(
+            Principal principal, String queue, QueueSettings settings, Map<String, String> labels) {
         Problem problem = findProblem(principal, Action.ADMINISTER, queue);
+        if (problem == null) problem = findRedriveProblem(principal, labels.getOrDefault(REDRIVE_POLICY_LABEL, ""));
         return problem != null || settings.getRateLimit().isEmpty()
                 ? problem
                 : findReachProblem(principal, "rateLimit", settings.getRateLimit());
+    }
+
+    /** A redrive policy makes other tokens' receives enqueue into its target, so every queue that it names must be within reach. */
+    private static @Nullable Problem findRedriveProblem(Principal principal, String policy) {
+        if (policy.contains("\\") && !principal.canReach(Principal.ALL_QUEUES)) {
+            return createDenial(principal, "may not use JSON escapes in the label " + REDRIVE_POLICY_LABEL);
+        }
+        for (Matcher name = QUEUE_OF_ARN.matcher(policy); name.find(); ) {
+            Problem problem = findReachProblem(principal, "queue", name.group(1));
+            if (problem != null) return problem;
+        }
+        return null;
     }
 
     private static @Nullable Problem findRateLimitProblem(Principal principal, Action action, String name) {

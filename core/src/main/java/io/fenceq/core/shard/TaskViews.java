@@ -35,6 +35,8 @@ public final class TaskViews {
         if (task.hasOrderingKey()) leased.setOrderingKey(record.orderingKey);
         if (body.getHeadersCount() > 0) leased.putAllHeaders(body.getHeadersMap());
         if (record.skippedAttemptCount > 0) leased.setSkippedAttemptCount(record.skippedAttemptCount);
+        if (record.unconfirmedAttemptCount > 0) leased.setUnconfirmedAttemptCount(record.unconfirmedAttemptCount);
+        if (record.isUnconfirmed) leased.setUnconfirmed(true);
         if (record.getStep() > 1) leased.setStep(record.getStep());
         return leased.build();
     }

@@ -46,6 +46,7 @@ final class PollSession extends Session {
     private final String workerId;
     private final long leaseMillis;
     private final boolean mayWait;
+    private final boolean requiresConfirmation;
     private final Consumer<PollSession> onFinished;
     private final Timers.Timer timer;
     private final List<LeasedTask> tasks = new ArrayList<>();
@@ -71,6 +72,7 @@ final class PollSession extends Session {
         workerId = request.getWorkerId();
         leaseMillis = request.getLeaseMillis();
         mayWait = request.getWaitMillis() > 0;
+        requiresConfirmation = request.getRequiresConfirmation();
         this.onFinished = onFinished;
         timer = polls.pools.context.timers.create(this::checkFinished);
         waitDeadlineNanos = getNanos() + request.getWaitMillis() * MILLISECOND;
@@ -164,6 +166,7 @@ final class PollSession extends Session {
                 .setCredits(remainingTasks)
                 .setMaxBytes(remainingBytes)
                 .setWorkerId(workerId)
+                .setRequiresConfirmation(requiresConfirmation)
                 .setLeaseMillis(leaseMillis);
     }
 

@@ -87,8 +87,21 @@ public final class Polls {
         HashCode key = request.getRequestId().isEmpty() ? null : digestRequest(principal, request);
         Exchange known = key == null ? null : exchangesByKey.get(key);
         if (known != null && known.receipts != null) {
-            repeatLeases(principal, known.receipts, callback);
-            return () -> {};
+            // Empty once the caller has disconnected.
+            var cancellations = new ArrayDeque<Runnable>(List.of(() -> {}));
+            repeatLeases(principal, known.receipts, response -> {
+                if (request.getReuseRequestId()
+                        && !cancellations.isEmpty()
+                        && response.equals(createResponse(List.of()))) {
+                    exchangesByKey.remove(key, known);
+                    cancellations.add(leaseTasks(principal, request, callback));
+                } else {
+                    callback.accept(response);
+                }
+            });
+            return () -> {
+                while (!cancellations.isEmpty()) cancellations.remove().run();
+            };
         }
         Exchange exchange = known == null ? new Exchange() : known;
         answer(exchange, createResponse(List.of()));
@@ -111,7 +124,7 @@ public final class Polls {
 
     /** Returns an attempt that no client has seen. If this fails, its lease expires. */
     void releaseTask(String receipt) {
-        var release = ReleaseTaskRequest.newBuilder().setReceipt(receipt);
+        var release = ReleaseTaskRequest.newBuilder().setReceipt(receipt).setUndelivered(true);
         taskRequests.routeByReceipt(
                 new Call(pools.context, Principal.ANONYMOUS, response -> {}),
                 Request.newBuilder().setReleaseTask(release).build());
@@ -179,7 +192,7 @@ public final class Polls {
             exchangesByKey.remove(key);
         } else if (key != null) {
             exchange.receipts = tasks.stream().map(LeasedTask::getReceipt).toList();
-            retainPoll(POLL_BYTES + taskBytes, () -> exchangesByKey.remove(key));
+            retainPoll(POLL_BYTES + taskBytes, () -> exchangesByKey.remove(key, exchange));
         }
         answer(exchange, createResponse(tasks));
     }

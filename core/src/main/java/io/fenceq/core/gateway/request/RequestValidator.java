@@ -33,6 +33,7 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.BacklogOrder;
 import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.ListBacklogsRequest;
 import io.fenceq.protocol.v1.ListKeyHistoryRequest;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks every field of a client's request against the API's limits. Nothing behind it sees an invalid request. */
 public final class RequestValidator {
     public static final long MAX_HEARTBEAT_MILLIS = 10_000;
+    public static final int MAX_HEADER_BYTES = FieldChecks.MAX_HEADER_BYTES;
 
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -101,6 +103,10 @@ public final class RequestValidator {
             return null;
         } catch (InvalidRequestException invalid) {
             return Problems.create(invalid.code, String.valueOf(invalid.getMessage()));
+        } catch (IllegalArgumentException malformed) {
+            // Such as an unpaired surrogate in Utf8.encodedLength. The checks change no state, so the gateway can
+            // continue.
+            return Problems.create(ErrorCode.INVALID_ARGUMENT, "a field is malformed: " + malformed.getMessage());
         }
     }
 
@@ -142,6 +148,9 @@ public final class RequestValidator {
             case RELEASE_TASK -> {
                 var release = request.getReleaseTask();
                 checkReceipt(release.getReceipt());
+                checkLength("requestId", release.getRequestId(), MAX_KEY_BYTES);
+                if (release.getKeepReceipt() && release.getDelayMillis() != 0)
+                    throw new InvalidRequestException("keepReceipt and delayMillis exclude each other");
                 checkRange("delayMillis", release.getDelayMillis(), 0, MAX_DELAY_MILLIS);
             }
             case LEASE_TASKS -> checkPoll(request.getLeaseTasks());

@@ -125,6 +125,8 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.outcome = Outcome.OPEN;
         task.record.leaseSecret = storage.context.random.nextLong();
         task.record.sessionId = pull.getSessionId();
+        task.record.isUnconfirmed = pull.getRequiresConfirmation();
+        if (task.record.isUnconfirmed) task.record.unconfirmedAttemptCount++;
         task.record.leaseMillis = leaseMillis;
         events.addEvent(
                 task, TaskEvent.newBuilder().setType(TaskEvent.Type.LEASED).setActor(pull.getWorkerId()));
@@ -141,15 +143,35 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     /** Like {@link #extendLease}, but the first copy of {@code extensionId} also lowers the deadline. */
     public void replaceLease(TaskRow task, long leaseMillis, long extensionId) {
-        List<Long> extensionIds = task.record.extensionIds;
-        if (extensionIds.contains(extensionId)) {
-            extendLease(task, leaseMillis);
+        if (addExtensionId(task, extensionId)) setState(task, TaskState.LEASED, toDeadline(leaseMillis));
+        else extendLease(task, leaseMillis);
+    }
+
+    /** The first copy of {@code extensionId} ends the lease. The attempt stays open until the next begins. */
+    public void releaseLease(Operation operation, TaskRow task, long extensionId) {
+        if (!requireKey(operation, task) || !addExtensionId(task, extensionId) || task.getState() != TaskState.LEASED)
             return;
-        }
+        events.addEvent(task, TaskEvent.Type.RELEASED, "");
+        makeRunnable(task, toRetryDeadline(task, 0));
+    }
+
+    /** Returns false if the attempt already has {@code extensionId}. */
+    private static boolean addExtensionId(TaskRow task, long extensionId) {
+        List<Long> extensionIds = task.record.extensionIds;
+        if (extensionIds.contains(extensionId)) return false;
+        task.markChanged();
         task.record.extensionIds = Stream.concat(extensionIds.stream(), Stream.of(extensionId))
                 .skip(extensionIds.size() == MAX_EXTENSION_IDS ? 1 : 0)
                 .toList();
-        setState(task, TaskState.LEASED, toDeadline(leaseMillis));
+        return true;
+    }
+
+    /** Records whether the latest attempt is known to have reached a worker. */
+    public void setAttemptConfirmed(TaskRow task, boolean isConfirmed) {
+        if (task.record.isUnconfirmed != isConfirmed) return;
+        task.markChanged();
+        task.record.isUnconfirmed = !isConfirmed;
+        task.record.unconfirmedAttemptCount += isConfirmed ? -1 : 1;
     }
 
     /** Makes the receipt of an expired attempt stale. */
@@ -185,6 +207,8 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.outcome = Outcome.CLOSED;
         record.failureCount = 0;
         record.skippedAttemptCount = record.attempt;
+        record.unconfirmedAttemptCount = 0;
+        record.isUnconfirmed = false;
         record.runAt = 0;
         task.body = TaskBody.newBuilder()
                 .setPayload(step.getPayload())

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.request;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
@@ -23,6 +24,7 @@ import io.fenceq.protocol.v1.ExtendLeaseRequest;
 import io.fenceq.protocol.v1.ExtendLeaseResponse;
 import io.fenceq.protocol.v1.FailTaskResponse;
 import io.fenceq.protocol.v1.NextStep;
+import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.ReleaseTaskResponse;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -72,6 +74,10 @@ final class ReceiptOperation extends RequestOperation {
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
         } else if (shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
             rejectStale(ErrorCode.STALE_ATTEMPT, ISSUED_BEFORE_LOSS);
+        } else if (clientRequest.getExtendLease().getConfirmOnly()) {
+            shard.lifecycle.setAttemptConfirmed(task, true);
+            replyAfterCommit(Response.newBuilder()
+                    .setExtendLease(ExtendLeaseResponse.newBuilder().setReceipt(task.formatReceipt())));
         } else if (clientRequest.hasExtendLease()) {
             extendLease(task, clientRequest.getExtendLease());
         } else if (receipt.tenureEpoch() < shard.tenure.getTenureEpoch()) {
@@ -164,14 +170,18 @@ final class ReceiptOperation extends RequestOperation {
     }
 
     private void endAttempt(TaskRow task) {
+        ReleaseTaskRequest release = clientRequest.getReleaseTask();
         switch (getRequestedOutcome()) {
             case COMPLETED -> shard.lifecycle.completeAttempt(this, task);
             case FAILED -> shard.lifecycle.failAttempt(this, task, clientRequest.getFailTask());
-            default ->
-                shard.lifecycle.releaseAttempt(
-                        this, task, clientRequest.getReleaseTask().getDelayMillis());
+            default -> {
+                if (release.getKeepReceipt())
+                    shard.lifecycle.releaseLease(this, task, computeExtensionId(release.getRequestIdBytes()));
+                else shard.lifecycle.releaseAttempt(this, task, release.getDelayMillis());
+            }
         }
         if (isWaiting()) return;
+        shard.lifecycle.setAttemptConfirmed(task, !release.getUndelivered());
         task.record.completionCallId = request.getCallIds(0);
         replyWithOutcome(false);
     }
@@ -194,9 +204,10 @@ final class ReceiptOperation extends RequestOperation {
             requireBody(task);
         }
         if (isWaiting()) return;
+        if (!extension.getReturnTask()) shard.lifecycle.setAttemptConfirmed(task, true);
         long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
         if (extension.getAllowShortening())
-            shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension));
+            shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension.getRequestIdBytes()));
         else shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.formatReceipt())
@@ -222,10 +233,8 @@ final class ReceiptOperation extends RequestOperation {
         return false;
     }
 
-    private long computeExtensionId(ExtendLeaseRequest extension) {
-        return extension.getRequestId().isEmpty()
-                ? request.getCallIds(0)
-                : shard.resources.rowKeys.digestContent("", extension.getRequestIdBytes());
+    private long computeExtensionId(ByteString requestId) {
+        return requestId.isEmpty() ? request.getCallIds(0) : shard.resources.rowKeys.digestContent("", requestId);
     }
 
     private void rejectStale(ErrorCode code, String reason) {

@@ -1,0 +1,103 @@
+package io.fenceq.compatibility;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.sqs.model.Message;
+
+/** Each source queue has maxReceiveCount=1. */
+class SqsDeadLetterTest extends SqsTestBase {
+    private String source;
+    private String target;
+
+    @Test
+    void deliversAMessageAgainWhoseHandOutWasNeverConfirmed() throws Exception {
+        createQueues("lost");
+        sendMessage(source, "a", "1", "charge");
+        sendMessage(source, "a", "2", "refund");
+        // The poll of a receive whose broker fails before its response.
+        callNativeApi(
+                "POST",
+                "/v1/leases",
+                "{'queues': ['lost.fifo'], 'waitMillis': 20000, 'leaseMillis': 100, 'requiresConfirmation': true}");
+        Message charge = receiveMessage(source, "charge");
+        assertEquals("2", charge.attributesAsStrings().get("ApproximateReceiveCount"));
+        changeVisibility(source, charge, 0);
+        receiveMessage(source, "refund");
+        assertEquals(List.of("charge"), drainBodies(target));
+    }
+
+    @Test
+    void movesAMessageWhoseConsumerNeverUsesItsHandle() throws Exception {
+        createQueues("silent");
+        sendMessage(source, "a", "1", "poison");
+        TestCluster.waitUntil(() -> {
+            sqs.receiveMessage(request -> request.queueUrl(source).visibilityTimeout(0));
+            return getAttributes(target).get("ApproximateNumberOfMessages").equals("1");
+        });
+        assertEquals(List.of("poison"), drainBodies(target));
+    }
+
+    @Test
+    void ignoresAPolicyThatWasRemovedDuringALongPoll() throws Exception {
+        createQueues("removed");
+        sendMessage(source, "a", "1", "charge");
+        sendMessage(source, "a", "2", "refund");
+        Message charge = receiveMessage(source, "charge");
+        var poll = CompletableFuture.supplyAsync(() -> receiveMessages(source, 20));
+        Thread.sleep(500); // A poll that begins later must give the same result.
+        setAttributes(source, Map.of("RedrivePolicy", ""));
+        changeVisibility(source, charge, 0);
+        assertEquals(List.of("charge"), poll.get().stream().map(Message::body).toList());
+    }
+
+    @Test
+    void repeatsAReceiveThatAlsoMovedAMessage() {
+        createQueues("repeated");
+        sendMessage(source, "a", "1", "poison");
+        sendMessage(source, "a", "2", "payout");
+        changeVisibility(source, receiveMessage(source, "poison"), 0);
+        for (int index = 0; index < 2; index++) {
+            List<Message> messages = sqs.receiveMessage(request ->
+                            request.queueUrl(source).waitTimeSeconds(20).receiveRequestAttemptId("1"))
+                    .messages();
+            assertEquals(List.of("payout"), messages.stream().map(Message::body).toList());
+        }
+    }
+
+    @Test
+    void movesMoreBytesInOneReceiveThanTheOutputBudgetHolds() throws Exception {
+        createQueues("large");
+        setAttributes(source, Map.of("VisibilityTimeout", "600"));
+        String body = "x".repeat(1_000_000);
+        List<Message> messages = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            sendMessage(source, "group-" + index, "id-" + index, body);
+            messages.add(receiveMessage(source, body));
+        }
+        for (Message message : messages) changeVisibility(source, message, 0);
+        // Not through the SDK, whose retries would hide a closed connection.
+        TestCluster.waitUntil(() -> {
+            assertEquals(
+                    "{}",
+                    cluster.sendRequest(
+                                    "POST",
+                                    "/",
+                                    "{\"QueueUrl\": \"large.fifo\"}",
+                                    "X-Amz-Target",
+                                    "AmazonSQS.ReceiveMessage")
+                            .body());
+            return getAttributes(target).get("ApproximateNumberOfMessages").equals("40");
+        });
+    }
+
+    private void createQueues(String stem) {
+        target = createQueue(stem + "-dead");
+        source = createQueue(
+                stem, "RedrivePolicy", "{\"maxReceiveCount\": 1, \"deadLetterTargetArn\": \"" + stem + "-dead.fifo\"}");
+    }
+}

@@ -1,0 +1,66 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HandOutConfirmationTest {
+    private final SingleBroker broker = new SingleBroker();
+    private LeasedTask task;
+
+    @BeforeEach
+    void leaseTask() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "charge");
+        task = broker.call("lease_tasks {queues: 'q' requires_confirmation: true}")
+                .getLeaseTasks()
+                .getTasks(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        extend_lease, return_task: true,     1
+        release_task, undelivered: true,     1
+        extend_lease, confirm_only: true,    0
+        extend_lease, lease_millis: 100,     0
+        release_task, keep_receipt: true,    0
+        fail_task,    retry_delay_millis: 0, 0
+        """)
+    void countsAnAttemptAsUnconfirmedUntilAWorkerUsesItsReceipt(String operation, String fields, int expectedCount) {
+        broker.advanceMillis(31_000);
+        useReceipt(operation, fields);
+        broker.restart();
+        broker.advanceMillis(31_000);
+        assertEquals(expectedCount, broker.leaseTask("charge").getUnconfirmedAttemptCount());
+    }
+
+    @Test
+    void beginsTheNextStepWithoutUnconfirmedAttempts() {
+        useReceipt("complete_task", "next_step {queue: 'q' payload: ''}");
+        assertEquals(0, broker.leaseTasks().get(0).getUnconfirmedAttemptCount());
+    }
+
+    @Test
+    void doesNotRestoreAReleasedLeaseByALateConfirmation() {
+        useReceipt("release_task", "keep_receipt: true");
+        useReceipt("extend_lease", "confirm_only: true");
+        assertEquals(2, broker.leaseTask("charge").getAttempt());
+    }
+
+    @Test
+    void doesNotEndARestoredLeaseByACopyOfARelease() {
+        useReceipt("release_task", "keep_receipt: true request_id: 'r'");
+        useReceipt("extend_lease", "lease_millis: 600000");
+        useReceipt("release_task", "keep_receipt: true request_id: 'r'");
+        assertEquals(List.of(), broker.leaseTasks());
+    }
+
+    private void useReceipt(String operation, String fields) {
+        broker.call(operation + " {receipt: '" + task.getReceipt() + "' " + fields + "}");
+    }
+}

@@ -32,7 +32,7 @@ export class KeySequencer {
   /** A removed position stays in its list until the next scan. */
   private readonly positionsByKey = new Map<string, TaskPosition[]>();
   private readonly positionsByTask = new Map<string, TaskPosition>();
-  /** The tasks that a lookup has found. They outlast the suspension, until the failed call is repeated. */
+  /** The tasks that a lookup has found. They outlast the suspension, until a repeat of the failed call succeeds. */
   private readonly committedMarkersByTask = new Map<string, { contentDigest?: string; firstCallIndex: number }>();
   private markerCount = 0;
   private changedKeys = new Set<string>();
@@ -55,15 +55,11 @@ export class KeySequencer {
     this.positionsByKey.set(key, positions);
     const previous = positions.at(-1);
     let position = this.positionsByTask.get(enqueue.taskId);
-    let awaitsPrevious = false;
+    // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
+    const awaitsPrevious = !position && previous?.queue === enqueue.task.queue && previous.calls.length > 0;
     if (!position) {
-      const firstCallIndex = this.takeFirstCallIndex(enqueue);
-      const index = positions.findLastIndex((other) => other.firstCallIndex <= firstCallIndex) + 1;
-      // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
-      awaitsPrevious =
-        index === positions.length && previous?.queue === enqueue.task.queue && previous.calls.length > 0;
-      position = new TaskPosition(enqueue, firstCallIndex);
-      positions.splice(index, 0, position);
+      position = new TaskPosition(enqueue);
+      positions.push(position);
       this.positionsByTask.set(position.taskId, position);
     } else if (position.isMarker()) {
       this.markerCount--;
@@ -71,6 +67,7 @@ export class KeySequencer {
       position.mustBeSentAlone = true;
     }
     position.calls.push(enqueue);
+    this.moveAheadOfLaterMarker(enqueue, position, positions);
     if (refusal) {
       this.fail(enqueue, refusal);
       this.scheduleScan(key);
@@ -95,13 +92,28 @@ export class KeySequencer {
   }
 
   /**
-   * The repeat of a task that a lookup has found returns to its position, instead of queueing behind later calls that
-   * may have failed. It is sent like any other, because the cluster may no longer have the task.
+   * After a restore, the replay of a confirmed task would look like a new task, and the repeat of a later, failed one
+   * would overtake it. So a suspended key refuses both until it is resumed.
    */
-  private takeFirstCallIndex({ taskId, task, callIndex }: PendingEnqueue): number {
-    const committed = this.committedMarkersByTask.get(taskId);
-    this.committedMarkersByTask.delete(taskId);
-    return committed && digestContent(task) === committed.contentDigest ? committed.firstCallIndex : callIndex;
+  requireResumeOfMarkers(): void {
+    this.committedMarkersByTask.clear();
+    for (const position of this.positionsByTask.values()) position.requiresResume ||= position.isMarker();
+  }
+
+  /**
+   * The repeat of a task that a lookup has found is not rejected for the failure of a later task. It is still sent,
+   * because the cluster may no longer have the task.
+   */
+  private moveAheadOfLaterMarker(enqueue: PendingEnqueue, position: TaskPosition, positions: TaskPosition[]): void {
+    const task = this.committedMarkersByTask.get(position.taskId);
+    if (!task || digestContent(enqueue.task) !== task.contentDigest) return;
+    const index = positions.findIndex(
+      (other) => other === position || (other.isMarker() && other.firstCallIndex > task.firstCallIndex),
+    );
+    position.firstCallIndex = positions[index].firstCallIndex;
+    positions.splice(positions.indexOf(position), 1);
+    positions.splice(index, 0, position);
+    this.scheduleScan(position.orderingKey);
   }
 
   private removeMarkers(key: string, isResumed: (marker: TaskPosition) => boolean): void {
@@ -369,6 +381,7 @@ export class KeySequencer {
   private removePosition(position: TaskPosition): void {
     position.isRemoved = true;
     this.positionsByTask.delete(position.taskId);
+    this.committedMarkersByTask.delete(position.taskId);
   }
 }
 

@@ -24,7 +24,7 @@ export class Producer {
     private readonly settings: ClientSettings,
     openLink: LinkOpener,
   ) {
-    this.router = new RequestRouter(settings, openLink);
+    this.router = new RequestRouter(settings, openLink, () => this.sequencer.requireResumeOfMarkers());
     this.caller = new RetryingCaller(this.router);
     this.sequencer = new KeySequencer(this.caller);
   }

@@ -23,10 +23,12 @@ export class RequestRouter {
   private readonly connectionsByBrokerName = new Map<string, OwnerConnection>();
   private readonly shardsByQueue = new Map<string, QueueShards>();
   private owners?: ShardOwners;
+  private clusterId?: string;
 
   constructor(
     private readonly settings: ClientSettings,
     private readonly openLink: LinkOpener,
+    private readonly onClusterChanged: () => void,
   ) {
     this.defaultConnection = this.createConnection(() => undefined);
   }
@@ -88,7 +90,11 @@ export class RequestRouter {
   private createConnection(onTick: () => void): BrokerConnection {
     let mustRequestHints = false;
     const connection: BrokerConnection = new BrokerConnection(this.settings, this.openLink, {
-      onStreamReady: ({ broker }) => (mustRequestHints = broker !== undefined && this.settings.directRouting),
+      onStreamReady: ({ broker, clusterId = this.clusterId }) => {
+        mustRequestHints = broker !== undefined && this.settings.directRouting;
+        if (this.clusterId !== undefined && this.clusterId !== clusterId) this.onClusterChanged();
+        this.clusterId = clusterId;
+      },
       fillFrame: (frame) => {
         frame.requestsRouteHints = mustRequestHints;
         mustRequestHints &&= frame.requests.length === 0;

@@ -53,15 +53,15 @@ export class TaskPosition {
   isLookupPending = false;
   /** The task was still unresolved after the calls up to this index, so those need no further lookup. */
   checkedCallIndex = 0;
-  /** Later positions were dropped, so committing this task must not end the suspension. */
+  /** The order of the key is no longer known, so committing this task must not end the suspension. */
   requiresResume = false;
 
-  constructor({ taskId, task }: PendingEnqueue, firstCallIndex: number) {
+  constructor({ taskId, task, callIndex }: PendingEnqueue) {
     this.taskId = taskId;
     this.queue = this.causeQueue = task.queue;
     this.orderingKey = task.orderingKey ?? "";
     this.taskKey = task.taskKey;
-    this.firstCallIndex = firstCallIndex;
+    this.firstCallIndex = callIndex;
   }
 
   /** Returns whether every call has failed, so that the position suspends the later ones. */

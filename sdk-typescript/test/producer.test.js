@@ -13,15 +13,22 @@ import { Task } from "../dist/task.js";
 function createScriptedProducer(context, options = {}) {
   const requests = [];
   let listener;
+  let clusterId = 1;
   const receiveFrame = (frame) => listener.onFrame(ServerFrame.create(frame));
   const producer = new Producer(resolveClientOptions({ addresses: ["broker:7400"], ...options }), (_, linkListener) => {
     listener = linkListener;
-    queueMicrotask(() => receiveFrame({}));
+    queueMicrotask(() => receiveFrame({ clusterId: String(clusterId) }));
     return { send: (frame) => requests.push(...frame.requests), close() {} };
   });
   context.after(() => producer.shutdown());
   return {
     producer,
+    async restoreCluster() {
+      const oldListener = listener;
+      clusterId++;
+      oldListener.onClosed("reset");
+      while (listener === oldListener) await waitForIteration();
+    },
     async takeRequest() {
       while (requests.length === 0) await waitForIteration();
       return requests.shift();
@@ -97,6 +104,23 @@ test("the repeat of a task that a lookup has found is sent, ahead of a later tas
   assert.equal(await Promise.race([repeat, waitForIteration("pending")]), "pending");
   respond(await takeRequest(), { enqueueTask: { taskId: "9" } });
   assert.equal((await repeat).taskId, "9");
+});
+
+test("a suspended key refuses the replay in a restored cluster until it is resumed", async (context) => {
+  const { producer, takeRequest, respond, restoreCluster } = createScriptedProducer(context, { onWarning() {} });
+  const replayTasks = () => ["charge", "refund"].map((taskKey) => producer.enqueueTask("q", createTask(taskKey)));
+  const failure = assert.rejects(producer.enqueueTask("q", createTask("refund")));
+  respond(await takeRequest(), { problem: createProblem("PERMISSION_DENIED", "") });
+  await failure;
+  await restoreCluster();
+  await Promise.all(replayTasks().map((result) => assert.rejects(result, OrderingKeySuspendedError)));
+
+  producer.sequencer.resumeAllKeys();
+  const results = replayTasks();
+  const request = await takeRequest();
+  respond(request, { enqueueTasks: { results: [{ task: {} }, { task: {} }] } });
+  await Promise.all(results);
+  assert.equal(request.enqueueTasks.tasks.map((task) => task.taskKey).join(), "charge,refund");
 });
 
 test("a retry sends the payload as it was at the call", async (context) => {

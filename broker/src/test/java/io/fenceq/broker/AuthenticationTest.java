@@ -137,7 +137,10 @@ class AuthenticationTest {
         for (int index = 0; index < 3; index++) {
             assertEquals(
                     ServerFrame.getDefaultInstance(),
-                    risk.waitForFrame(frame -> true).toBuilder().clearBroker().build());
+                    risk.waitForFrame(frame -> true).toBuilder()
+                            .clearBroker()
+                            .clearClusterId()
+                            .build());
         }
         enqueueTask("second");
         billing.waitForFrame(frame -> frame.getTasksCount() == 1);

@@ -68,7 +68,7 @@ final class KeySequencer {
 
     private final Map<PendingEnqueue.TaskId, TaskPosition> positionsByTask = new HashMap<>();
 
-    /** The tasks that a lookup has found. They outlast the suspension, until the failed call is repeated. */
+    /** The tasks that a lookup has found. They outlast the suspension, until a repeat succeeds. */
     private final Map<PendingEnqueue.TaskId, CommittedTask> committedMarkersByTask = new LinkedHashMap<>();
 
     private Set<String> changedKeys = new LinkedHashSet<>();
@@ -96,15 +96,12 @@ final class KeySequencer {
         boolean needsScan = true;
         if (position == null) {
             TaskPosition previous = Iterables.getLast(positions, null);
-            position = new TaskPosition(enqueue.getTaskId(), takeFirstCallIndex(enqueue));
-            int index = positions.size();
-            while (index > 0 && positions.get(index - 1).firstCallIndex > position.firstCallIndex) index--;
             // The event that resolves the previous position scans the key. A scan per call would take quadratic time.
             needsScan = previous == null
-                    || index < positions.size()
                     || previous.calls.isEmpty()
                     || !previous.getQueue().equals(enqueue.getQueue());
-            positions.add(index, position);
+            position = new TaskPosition(enqueue.getTaskId(), enqueue.callIndex);
+            positions.add(position);
             positionsByTask.put(position.taskId, position);
         } else if (position.isMarker()) {
             markerCount--;
@@ -112,6 +109,7 @@ final class KeySequencer {
             position.mustBeSentAlone = true;
         }
         position.calls.add(enqueue);
+        if (!committedMarkersByTask.isEmpty()) moveAheadOfLaterMarker(enqueue, position, positions);
         if (refusal != null) {
             fail(enqueue, refusal);
             scheduleScan(key);
@@ -126,14 +124,19 @@ final class KeySequencer {
     }
 
     /**
-     * The repeat of a task that a lookup has found returns to its position, instead of queueing behind later calls that
-     * may have failed. It is sent like any other, because the cluster may no longer have the task.
+     * The repeat of a task that a lookup has found is not rejected for the failure of a later task. It is still sent,
+     * because the cluster may no longer have the task.
      */
-    private long takeFirstCallIndex(PendingEnqueue enqueue) {
-        CommittedTask task = committedMarkersByTask.remove(enqueue.getTaskId());
-        return task != null && digestContent(enqueue) == task.contentDigest()
-                ? task.firstCallIndex()
-                : enqueue.callIndex;
+    private void moveAheadOfLaterMarker(PendingEnqueue enqueue, TaskPosition position, List<TaskPosition> positions) {
+        CommittedTask task = committedMarkersByTask.get(position.taskId);
+        if (task == null || digestContent(enqueue) != task.contentDigest()) return;
+        int index = Iterables.indexOf(
+                positions,
+                other -> other == position || (other.isMarker() && other.firstCallIndex > task.firstCallIndex()));
+        position.firstCallIndex = positions.get(index).firstCallIndex;
+        positions.remove(position);
+        positions.add(index, position);
+        scheduleScan(position.taskId.orderingKey());
     }
 
     private void confirmDuplicate(PendingEnqueue call, EnqueueTaskResponse.Builder response) {
@@ -152,6 +155,15 @@ final class KeySequencer {
                 key,
                 marker -> queue.equals(marker.causeQueue)
                         || groups.compareQueues(queue, marker.getQueue()) == OrderingGroups.Relation.SAME_GROUP);
+    }
+
+    /**
+     * After a restore, the replay of a confirmed task would look like a new task, and the repeat of a later, failed one
+     * would overtake it. So a suspended key refuses both until it is resumed.
+     */
+    void requireResumeOfMarkers() {
+        committedMarkersByTask.clear();
+        for (TaskPosition position : positionsByTask.values()) position.requiresResume |= position.isMarker();
     }
 
     void resumeAllKeys() {
@@ -420,5 +432,6 @@ final class KeySequencer {
     private void removePosition(TaskPosition position) {
         position.isRemoved = true;
         positionsByTask.remove(position.taskId);
+        committedMarkersByTask.remove(position.taskId);
     }
 }

@@ -34,7 +34,7 @@ public final class Producer {
     public Producer(ClientEnvironment environment, ClientOptions options) {
         this.environment = environment;
         this.options = options;
-        this.router = new RequestRouter(environment, options);
+        this.router = new RequestRouter(environment, options, this::handleClusterChange);
         this.caller = new RetryingCaller(environment, router);
         this.sequencer = new KeySequencer(environment, caller, results);
     }
@@ -124,6 +124,10 @@ public final class Producer {
     /** Completes when a shutdown has ended. Any thread may call this method. */
     public CompletableFuture<Void> whenTerminated() {
         return termination;
+    }
+
+    private void handleClusterChange() {
+        sequencer.requireResumeOfMarkers();
     }
 
     private static boolean isReadOnly(Request request) {

@@ -26,14 +26,17 @@ final class RequestRouter {
 
     private final ClientEnvironment environment;
     private final ClientOptions options;
+    private final Runnable onClusterChanged;
     private final BrokerConnection defaultConnection;
     private final Map<String, OwnerConnection> connectionsByBrokerName = new LinkedHashMap<>();
     private final Map<String, QueueShards> shardsByQueue = new LinkedHashMap<>();
     private ShardOwners owners = ShardOwners.getDefaultInstance();
     private long lastRequestId;
+    private @Nullable Long clusterId;
 
-    RequestRouter(ClientEnvironment environment, ClientOptions options) {
+    RequestRouter(ClientEnvironment environment, ClientOptions options, Runnable onClusterChanged) {
         this.environment = environment;
+        this.onClusterChanged = onClusterChanged;
         this.options = options;
         defaultConnection = new HintObserver().connection;
     }
@@ -109,6 +112,9 @@ final class RequestRouter {
         @Override
         public void onStreamReady(ServerFrame firstFrame) {
             mustRequestHints = firstFrame.hasBroker() && options.usesDirectRouting();
+            if (!firstFrame.hasClusterId()) return;
+            if (clusterId != null && clusterId != firstFrame.getClusterId()) onClusterChanged.run();
+            clusterId = firstFrame.getClusterId();
         }
 
         @Override

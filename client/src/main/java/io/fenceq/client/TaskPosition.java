@@ -33,7 +33,7 @@ final class TaskPosition {
     /** The task was still unresolved after the calls up to this index, so those need no further lookup. */
     long checkedCallIndex;
 
-    /** Later positions were dropped, so committing this task must not end the suspension. */
+    /** The order of the key is no longer known, so committing this task must not end the suspension. */
     boolean requiresResume;
 
     TaskPosition(PendingEnqueue.TaskId taskId, long firstCallIndex) {

@@ -218,6 +218,23 @@ class ProducerTest {
     }
 
     @Test
+    void refusesReplayOfSuspendedKeyInRestoredClusterUntilResume() {
+        environment.areNewStreamsSilent = true;
+        enqueue("q", "refund", "k");
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
+        getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
+        getStream().disconnect();
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(2));
+
+        for (var result : List.of(enqueue("q", "charge", "k"), enqueue("q", "refund", "k")))
+            assertInstanceOf(OrderingKeySuspendedException.class, getFailure(result));
+        producer.resumeAllOrderingKeys();
+        enqueue("q", "charge", "k");
+        enqueue("q", "refund", "k");
+        takeEnqueue("charge", "refund");
+    }
+
+    @Test
     void resumeRejectsEarlierCallsAndAcceptsLaterOnes() {
         enqueue("q", "charge", "k");
         getStream().refuse(takeEnqueue("charge"), ErrorCode.TASK_KEY_CONFLICT);

@@ -62,6 +62,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         this.principal = principal;
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         append(FrameWriter.SMALL_MESSAGE_BYTES)
+                .setClusterId(gateway.pools.context.layout.clusterId())
                 .setBroker(BrokerIdentity.newBuilder()
                         .setName(gateway.pools.context.nodeName)
                         .setIncarnation(gateway.pools.router.membership.getIncarnation()));

@@ -107,6 +107,7 @@ export class KeySequencer {
   private moveAheadOfLaterMarker(enqueue: PendingEnqueue, position: TaskPosition, positions: TaskPosition[]): void {
     const task = this.committedMarkersByTask.get(position.taskId);
     if (!task || digestContent(enqueue.task) !== task.contentDigest) return;
+    position.mayBeApplied = true;
     const index = positions.findIndex(
       (other) => other === position || (other.isMarker() && other.firstCallIndex > task.firstCallIndex),
     );

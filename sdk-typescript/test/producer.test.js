@@ -102,8 +102,11 @@ test("the repeat of a task that a lookup has found is sent, ahead of a later tas
   }
   const repeat = producer.enqueueTask("q", createTask("charge"));
   assert.equal(await Promise.race([repeat, waitForIteration("pending")]), "pending");
+  respond(await takeRequest(), refusal);
+  await assert.rejects(repeat, { isOutcomeUnknown: true });
+  const secondRepeat = producer.enqueueTask("q", createTask("charge"));
   respond(await takeRequest(), { enqueueTask: { taskId: "9" } });
-  assert.equal((await repeat).taskId, "9");
+  assert.equal((await secondRepeat).taskId, "9");
 });
 
 test("a suspended key refuses the replay in a restored cluster until it is resumed", async (context) => {

@@ -130,6 +130,7 @@ final class KeySequencer {
     private void moveAheadOfLaterMarker(PendingEnqueue enqueue, TaskPosition position, List<TaskPosition> positions) {
         CommittedTask task = committedMarkersByTask.get(position.taskId);
         if (task == null || digestContent(enqueue) != task.contentDigest()) return;
+        position.mayBeApplied = true;
         int index = Iterables.indexOf(
                 positions,
                 other -> other == position || (other.isMarker() && other.firstCallIndex > task.firstCallIndex()));

@@ -204,6 +204,10 @@ class ProducerTest {
         getStream().accept(getStream().takeRequest());
         getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
 
+        var failedRepeat = enqueue("q", "charge", "k");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.PERMISSION_DENIED);
+        assertTrue(getFailure(failedRepeat).isOutcomeUnknown());
+
         var repeat = enqueue("q", "charge", "k");
         Request request = takeEnqueue("charge");
         assertFalse(repeat.isDone(), "only a broker can tell whether the task still exists");

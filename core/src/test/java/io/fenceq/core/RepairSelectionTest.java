@@ -6,11 +6,14 @@ import static io.fenceq.protocol.v1.ErrorCode.TASK_STATE_CONFLICT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.TextFormat;
+import io.fenceq.core.proto.TaskPageToken;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +201,26 @@ class RepairSelectionTest {
         recreateQueue();
 
         broker.assertFails(QUEUE_NOT_FOUND, request + "page_token: '" + token + "'}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "selection_id: 'short'",
+                "partition: 1",
+                "partition: 4294967295",
+                "state_index: 7",
+                "after_due_millis: -1",
+                "after_task_id: 9223372036854775807",
+                "snapshot_id: 9000000000000000000"
+            })
+    void refusesAPageTokenWithAnInvalidField(String field) throws TextFormat.ParseException {
+        broker.createQueue("q", "");
+        byte[] position =
+                TextFormat.parse("queue_id: 1 " + field, TaskPageToken.class).toByteArray();
+        String token = Base64.getUrlEncoder().withoutPadding().encodeToString(position);
+
+        broker.assertFails(INVALID_ARGUMENT, "repair_tasks {queue: 'q' " + PURGE + "page_token: '" + token + "'}");
     }
 
     @Test

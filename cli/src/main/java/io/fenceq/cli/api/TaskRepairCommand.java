@@ -4,7 +4,6 @@ import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
 import io.fenceq.client.FenceqException;
-import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.RepairTaskRequest;
@@ -138,7 +137,7 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
                 results.stream().filter(RepairResult::hasProblem).toList();
         refusalCount += refusals.size();
         hasUnknownOutcome |=
-                refusals.stream().anyMatch(result -> result.getProblem().getCode() == ErrorCode.OUTCOME_UNKNOWN);
+                refusals.stream().anyMatch(result -> result.getProblem().getRetryable());
         if (isJson || !refusals.isEmpty())
             printResults(results, (output, ignored) -> TaskView.printRefusals(output, refusals));
     }

@@ -7,7 +7,7 @@ import io.fenceq.protocol.v1.Request;
 
 /** Derives the IDs of a change's subrequests from its request ID, so that every gateway gives every copy the same IDs. */
 public final class ChangeIds {
-    private static final int ID_BYTES = 16;
+    public static final int ID_BYTES = 16;
 
     private ChangeIds() {}
 

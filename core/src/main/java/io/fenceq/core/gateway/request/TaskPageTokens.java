@@ -2,6 +2,7 @@ package io.fenceq.core.gateway.request;
 
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceq.core.gateway.directory.ChangeIds;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
@@ -58,6 +59,10 @@ final class TaskPageTokens {
                         position.getMoveId(),
                         position.getStateIndex())
                 .allMatch(value -> value >= 0 && value < Long.MAX_VALUE);
-        return isInRange && position.getStateIndex() < TaskPageScan.PURGED_STATES.size() ? position : null;
+        boolean hasValidId =
+                position.getSelectionId().isEmpty() || position.getSelectionId().size() == ChangeIds.ID_BYTES;
+        return isInRange && hasValidId && position.getStateIndex() < TaskPageScan.PURGED_STATES.size()
+                ? position
+                : null;
     }
 }

@@ -26,3 +26,4 @@ snapshot of the primary's disk. The manual lists these cases.
 asynchronous standby, or a move by `pg_dump`, now needs a backup and restore.
 
 **Test.** `DataLossDetectorTest`. Its `refusesFormerSynchronousStandbyWithoutRunningClient` is the expected failure for what remains.
+The tester's script was rerun with `acceptAsynchronousStandbys=true`, without which its broker no longer starts.

@@ -9,7 +9,9 @@ cluster without queues. `backup resume` succeeded, and a task key of the backup 
 
 **Fix.** A restore marks the store before the file can fail it. So that a mistyped name does not cost the store, a later restore takes over shards whose only commit is
 the marker, also after a broker has refused them. `cluster up --restore` writes a marker file before it starts a node, takes `--shards` from the backup's
-header, and keeps that value at later starts. `backup resume` fails if the cluster has none of the backup's running queues.
+header, and keeps that value at later starts.
+A broker reads the marker of shard 0 before it joins: when it checked only while loading shards, it was briefly ready, and took the leases of a running restore.
+`backup resume` fails if the cluster has none of the backup's running queues.
 
 **Cost.** A store on which a restore has failed can no longer become an empty cluster. A database that was marked without a readable header has 1,024 shards.
 

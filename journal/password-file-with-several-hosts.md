@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** None.
 
-**Test.** `PostgresStoreTest.readsPasswordFileForEachHost`.
+**Test.** `PostgresStoreTest.readsPasswordFileForEachHost`. The tester's script was rerun with its standby made synchronous, which a broker now requires.

@@ -2,6 +2,7 @@ package io.fenceq.system;
 
 import static io.fenceq.system.CommandOutcome.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,6 +43,25 @@ class FailedRestoreTest {
         try (var server = new LocalPostgres()) {
             server.startAsPrimary();
             checkRestoreCanBeRepeated(server.getUrl("postgres"));
+        }
+    }
+
+    @Test
+    @RequiresPostgres
+    void stopsBrokerBeforeItJoinsOrTakesShardsFromRestore() throws Exception {
+        try (var server = new LocalPostgres()) {
+            server.startAsPrimary();
+            assertStartFails("missing", server.getUrl("postgres"), directory.resolve("missing"));
+
+            assertStartFails("did not finish", server.getUrl("postgres"), null);
+
+            try (var connection = server.openConnection("postgres");
+                    var statement = connection.createStatement()) {
+                assertFalse(statement
+                        .executeQuery(
+                                "SELECT name FROM fenceq.members UNION SELECT owner_name FROM fenceq.leases WHERE owner_name <> 'restore'")
+                        .next());
+            }
         }
     }
 

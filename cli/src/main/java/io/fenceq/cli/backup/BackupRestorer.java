@@ -126,7 +126,11 @@ public final class BackupRestorer implements BackupReader.Visitor {
         }
         epoch = DataLossWriter.deriveEpochAbove(summary.maxEpoch());
         BackupReader.readFile(file, this);
-        applyOperations(finalCommits);
+        // A starting broker reads only the marker of shard 0.
+        applyOperations(
+                finalCommits.stream().filter(commit -> commit.shard() != 0).toList());
+        applyOperations(
+                finalCommits.stream().filter(commit -> commit.shard() == 0).toList());
         return summary;
     }
 

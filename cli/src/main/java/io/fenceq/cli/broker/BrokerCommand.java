@@ -148,7 +148,8 @@ public final class BrokerCommand implements Callable<Integer> {
             return Broker.start(
                     config,
                     security,
-                    eventLoop -> location.connect(eventLoop, security.transport(), name),
+                    eventLoop ->
+                            RestoreCheck.checkStore(location.connect(eventLoop, security.transport(), name), eventLoop),
                     onFatalError);
         });
     }

@@ -16,6 +16,8 @@ Rejected options:
 - An exit status that prevents restarts helps only under systemd, and only a broker that was running.
 - Raising the epochs after every promotion would invalidate receipts and move IDs above 2^53 in a lossless failover.
 - Refusing a promoted standby of unknown name would stop ordinary synchronous failovers under roles without `pg_monitor`.
+- Taking an unreadable `primary_conninfo` as a sign of archive recovery refused a synchronous standby that was promoted and restarted. A second tester (a model)
+  found that in the first version of this fix; only an empty value counts now.
 - A schema version 4 would lock out brokers of 0.4.0 during a rolling upgrade.
 
 **What remains.** Suppose that a synchronous standby stops, the primary later commits without it, and all brokers stop before it is promoted. Its files are then the

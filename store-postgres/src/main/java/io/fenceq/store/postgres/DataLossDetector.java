@@ -59,7 +59,8 @@ final class DataLossDetector {
                 WHEN EXISTS (SELECT FROM pg_settings WHERE name ~ '^recovery_target(|_lsn|_name|_time|_xid)$' AND setting <> '')
                   THEN 'it was recovered to a point in time'
                 WHEN current_setting('restore_command') <> '' AND pg_last_wal_receive_lsn() IS NULL
-                  AND (pg_last_wal_replay_lsn() IS NOT NULL OR standby_name IS NULL)
+                  AND (pg_last_wal_replay_lsn() IS NOT NULL
+                    OR EXISTS (SELECT FROM pg_settings WHERE name = 'primary_conninfo' AND setting = ''))
                   THEN 'it was recovered from an archive'
                 WHEN NOT t.is_synchronous OR standby_name <> ALL (t.synchronous_names)
                   THEN 'a standby that was not synchronous has been promoted'

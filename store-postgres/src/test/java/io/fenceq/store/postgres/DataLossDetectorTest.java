@@ -99,6 +99,25 @@ class DataLossDetectorTest {
     }
 
     @Test
+    void acceptsRestartedSynchronousStandbyWithRestoreCommandForOrdinaryRole() throws Exception {
+        setSynchronousStandby("first");
+        executeSql(primary, "CREATE ROLE broker LOGIN IN ROLE pg_read_all_data, pg_write_all_data");
+        store.close();
+        standby.changeSetting("restore_command", "false");
+        primary.kill();
+        standby.promote();
+        // SIGTERM is a clean shutdown, after which the server shows nothing of its recovery.
+        ProcessHandle postmaster = standby.getProcesses().get(0);
+        postmaster.destroy();
+        postmaster.onExit().join();
+        standby.restart();
+
+        assertEquals(
+                new WriteResult.Committed(2),
+                connectClient(getUrl() + "&user=broker").write(createCommit(2, "next")));
+    }
+
+    @Test
     void recordsLossThatOnlyRunningClientCanSee() throws Exception {
         setSynchronousStandby("first");
         commitWithoutStandby();

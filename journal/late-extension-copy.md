@@ -12,3 +12,4 @@ The attempt remembers its last 32 such IDs, and a copy only extends. A row per c
 **Cost.** A native program that shortened a lease by extending it must set `allowShortening`. A leased task stores 10 bytes per such call.
 
 **Test.** `LateCopyTest`. The simulation's pollers extend by different durations, and `FencedAttempts` checks that no deadline falls.
+`ExtremeLimitsTest` shortens its leases on purpose, and now sets the field.

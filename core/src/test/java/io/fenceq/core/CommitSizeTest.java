@@ -14,6 +14,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation.Commit;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Many tasks with large records change at the same time. */
@@ -32,13 +33,13 @@ class CommitSizeTest {
             broker.enqueueTasks("payouts", "key-" + index, "task-" + index);
         for (int attempt = 0; attempt < 8; attempt++) {
             submitConcurrently(
-                    broker.leaseTasks(),
+                    leaseAllTasks(),
                     (task, request) -> request.getFailTaskBuilder()
                             .setReceipt(task.getReceipt())
                             .setError(LONG_TEXT)
                             .setRetryDelayMillis(0));
         }
-        assertEquals(TASK_COUNT, broker.leaseTasks().size());
+        assertEquals(TASK_COUNT, leaseAllTasks().size());
         broker.advanceMillis(31_000);
 
         int maxCommitBytes = broker.takeSnapshot().stream()
@@ -87,6 +88,13 @@ class CommitSizeTest {
                 "repair_task {queue: 'payouts' task_key: 'first' action: CANCEL successors: CANCEL_SUCCESSORS}");
         assertTrue(detail.contains("by filter"), detail);
         assertEquals(TaskState.WAITING, broker.getTask("payouts", "0").getState());
+    }
+
+    private List<LeasedTask> leaseAllTasks() {
+        return Stream.generate(broker::leaseTasks)
+                .takeWhile(tasks -> !tasks.isEmpty())
+                .flatMap(List::stream)
+                .toList();
     }
 
     private void submitConcurrently(List<LeasedTask> tasks, BiConsumer<LeasedTask, Request.Builder> fillRequest) {

@@ -173,6 +173,7 @@ class ExtremeLimitsTest {
         runInParallel(largeTaskCount, largeTaskCount, index -> {
             var claim = ExtendLeaseRequest.newBuilder()
                     .setReceipt(receipts.get(index))
+                    .setAllowShortening(true)
                     .setReturnTask(true);
             assertEquals(
                     largePayload,

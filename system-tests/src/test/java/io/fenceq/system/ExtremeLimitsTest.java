@@ -173,7 +173,6 @@ class ExtremeLimitsTest {
         runInParallel(largeTaskCount, largeTaskCount, index -> {
             var claim = ExtendLeaseRequest.newBuilder()
                     .setReceipt(receipts.get(index))
-                    .setAllowShortening(true)
                     .setReturnTask(true);
             assertEquals(
                     largePayload,
@@ -185,6 +184,7 @@ class ExtremeLimitsTest {
         runInParallel(largeTaskCount, largeTaskCount, index -> {
             var extension = ExtendLeaseRequest.newBuilder()
                     .setReceipt(receipts.get(index))
+                    .setAllowShortening(true)
                     .setLeaseMillis(2_000);
             sendRequest(Request.newBuilder().setExtendLease(extension));
         });

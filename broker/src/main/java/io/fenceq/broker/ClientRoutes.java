@@ -9,6 +9,7 @@ import io.fenceq.broker.grpc.GrpcApi;
 import io.fenceq.broker.grpc.GrpcResponses;
 import io.fenceq.broker.grpc.StreamApi;
 import io.fenceq.broker.http.ApiTarget;
+import io.fenceq.broker.http.CallerClass;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpProblems;
 import io.fenceq.broker.json.JsonApi;
@@ -64,7 +65,7 @@ final class ClientRoutes {
         metaServicesByPath.forEach(this::addCall);
 
         routesByPath.put("/", DASHBOARD);
-        addPage(OpenApiDocument.PATH, exchange -> CompletableFuture.supplyAsync(OpenApiDocument::renderDocument));
+        addPage(OpenApiDocument.PATH, exchange -> OpenApiDocument.renderDocument());
         addPage("/healthz", exchange -> monitoring.renderLiveness());
         addPage("/readyz", exchange -> monitoring.renderReadiness(ApiTarget.parse(exchange.target)));
         addPage("/metrics", exchange -> {
@@ -86,8 +87,15 @@ final class ClientRoutes {
 
         if (isJson || isSqs) callGate.admitCall(exchange);
         if (isJson) jsonApi.serveCall(exchange);
-        else if (isSqs) sqsService.serveCall(exchange);
+        else if (isSqs) serveSqsCall(exchange);
         else serveRoute(exchange);
+    }
+
+    private void serveSqsCall(Exchange exchange) {
+        if (!accessControl.isEnabled()) accessControl.getPrincipal(exchange);
+        sqsService.serveCall(exchange);
+        // The service refuses a request at once unless it names a valid token.
+        if (!exchange.isAnswered()) exchange.setCallerClass(CallerClass.UNVERIFIED);
     }
 
     private void serveRoute(Exchange exchange) {

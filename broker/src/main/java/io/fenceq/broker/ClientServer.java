@@ -53,7 +53,7 @@ final class ClientServer {
             Function<EventLoop, RoleLoop<Gateway>> gatewayLoopFactory)
             throws IOException {
         callGate = new CallGate(isDrainedAsSlow);
-        budgets = BufferBudgets.create(config.bufferBudgetBytes());
+        budgets = BufferBudgets.create(config.bufferBudgetBytes(), config.clientThreadCount());
         eventLoops = EventLoops.createEventLoopGroup(
                 "fenceq-client",
                 config.clientThreadCount(),
@@ -71,13 +71,14 @@ final class ClientServer {
                 gatewayAccess,
                 monitoring,
                 streamApi,
-                metaServices.createServices(budgets.output()));
+                metaServices.createServices());
         try {
             port = new ClientPort(
                     Addresses.parseAddress(config.listenAddress()),
                     eventLoops,
                     security.transport(),
                     budgets.input(),
+                    budgets.connections(),
                     routes::serveExchange);
         } catch (IOException e) {
             stopEventLoops();

@@ -42,10 +42,9 @@ public final class AccessControl {
 
     /** Returns the principal from {@link #setPrincipal}, or else of the bearer token. Throws {@link ApiException}. */
     public Principal getPrincipal(Exchange exchange) {
-        if (tokens == null) return Principal.ANONYMOUS;
         Principal principal = exchange.getPrincipal();
         if (principal == null) {
-            principal = authenticateBearer(tokens, exchange);
+            principal = tokens == null ? Principal.ANONYMOUS : authenticateBearer(tokens, exchange);
             exchange.setPrincipal(principal);
         }
         return principal;

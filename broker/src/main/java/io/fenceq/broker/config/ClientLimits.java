@@ -11,6 +11,10 @@ public final class ClientLimits {
     public static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
 
     public static final int MAX_HEADER_BYTES = 16 << 10;
+
+    /** The header fields of an HTTP/1 request. HTTP/2 counts 32 bytes per field against {@link #MAX_HEADER_BYTES}. */
+    public static final int MAX_HEADER_COUNT = 128;
+
     public static final int MAX_JSON_DEPTH = 16;
 
     /** The elements of one JSON array or object, and the requests of one stream frame. */

@@ -3,7 +3,9 @@ package io.fenceq.broker.connection;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.fenceq.broker.config.ClientLimits;
+import io.fenceq.broker.http.CallerClass;
 import io.fenceq.broker.http.ClientConnection;
+import io.fenceq.broker.http.ConnectionBudget;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.transport.EventLoops;
@@ -24,6 +26,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class ClientPort {
     private final ChannelGroup connections = new DefaultChannelGroup(acceptorLoop, /* stayClosed= */ true);
     private final @Nullable ClientTls tls;
     private final MemoryBudget inputBudget;
+    private final Map<CallerClass, ConnectionBudget> connectionBudgets;
     private final Consumer<Exchange> service;
     private final Channel listeningChannel;
 
@@ -44,9 +48,11 @@ public final class ClientPort {
             EventLoopGroup eventLoops,
             TransportSecurity security,
             MemoryBudget inputBudget,
+            Map<CallerClass, ConnectionBudget> connectionBudgets,
             Consumer<Exchange> service)
             throws IOException {
         this.inputBudget = inputBudget;
+        this.connectionBudgets = connectionBudgets;
         this.service = service;
         try {
             tls = security.usesTls() ? new ClientTls(security) : null;
@@ -115,7 +121,8 @@ public final class ClientPort {
         connections.add(channel);
         if (tls != null)
             channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()), new EmptyFlushFilter());
-        var connection = new ClientConnection(channel, tls != null, inputBudget);
+        var connection = new ClientConnection(channel, tls != null, inputBudget, connectionBudgets);
         channel.pipeline().addLast(new ProtocolDetector(connection, service), FailureHandler.INSTANCE);
+        channel.pipeline().addFirst(new InputMeter(connection));
     }
 }

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Http1Handler extends ChannelInboundHandlerAdapter {
     /** Closing a socket that has unread input resets it, so a client that is still sending gets this long to read. */
     private static final long CLOSE_DELAY_MILLIS = 3_000;
+
+    /** An estimate for the objects of one chunk of a body. */
+    private static final int CONTENT_PART_BYTES = 128;
 
     private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://(?<authority>[^/?]+)/?(?<rest>.*)");
 
@@ -54,11 +58,13 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        connection.markInputDecoded();
         if (pipelinedParts.isEmpty() && !isAwaitingResponse()) {
             handlePart((HttpObject) message);
         } else {
             pipelinedParts.add((HttpObject) message);
             channel.config().setAutoRead(false);
+            connection.addPipelinedBytes(estimateBytes((HttpObject) message));
         }
     }
 
@@ -73,8 +79,22 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     private void handlePipelinedParts() {
-        while (!pipelinedParts.isEmpty() && !isAwaitingResponse()) handlePart(pipelinedParts.remove());
+        while (!pipelinedParts.isEmpty() && !isAwaitingResponse()) {
+            HttpObject part = pipelinedParts.remove();
+            connection.addPipelinedBytes(-estimateBytes(part));
+            handlePart(part);
+        }
         if (pipelinedParts.isEmpty()) channel.config().setAutoRead(true);
+    }
+
+    private static int estimateBytes(HttpObject part) {
+        if (part instanceof HttpRequest request)
+            return Exchange.estimateHeadBytes(request.uri(), request.headers().iteratorCharSequence());
+        int trailerBytes =
+                part instanceof LastHttpContent last && !last.trailingHeaders().isEmpty()
+                        ? Exchange.estimateHeadBytes("", last.trailingHeaders().iteratorCharSequence())
+                        : 0;
+        return CONTENT_PART_BYTES + ((HttpContent) part).content().readableBytes() + trailerBytes;
     }
 
     private void handlePart(HttpObject part) {
@@ -117,7 +137,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
                             part.decoderResult().cause()));
                 return;
             }
-            if (part instanceof HttpRequest) start(service);
+            if (part instanceof HttpRequest) start(service, estimateBytes(part));
             if (part instanceof HttpContent content) {
                 isRequestComplete = content instanceof LastHttpContent;
                 boolean hadEnded = isEnded();
@@ -161,12 +181,19 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             Http1Handler.this.connection.abort();
         }
 
+        @Override
+        public void flush() {
+            channel.flush();
+        }
+
         private void closeAfterDelay() {
-            getEventLoop().schedule(() -> channel.close(), CLOSE_DELAY_MILLIS, MILLISECONDS);
+            Future<?> timer = getEventLoop().schedule(() -> channel.close(), CLOSE_DELAY_MILLIS, MILLISECONDS);
+            channel.closeFuture().addListener(closed -> timer.cancel(false));
         }
 
         /** The request is read and the response is written. */
         private void releaseConnection() {
+            release();
             if (!isKeptAlive) {
                 channel.close();
                 return;

@@ -104,6 +104,7 @@ public final class Http2Exchange extends Exchange {
         return context.write(data).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
+    @Override
     public void flush() {
         handler.flush(context);
     }
@@ -138,7 +139,9 @@ public final class Http2Exchange extends Exchange {
             connection.abort();
             return;
         }
-        handler.resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
+        // After NO_ERROR, a client keeps the complete response that it has received.
+        Http2Error error = isEnded() ? Http2Error.NO_ERROR : Http2Error.CANCEL;
+        handler.resetStream(context, stream.id(), error.code(), context.newPromise());
         handler.scheduleFlush(context);
     }
 

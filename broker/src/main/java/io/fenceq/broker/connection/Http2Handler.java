@@ -94,6 +94,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     private void receiveHeaders(ChannelHandlerContext context, int streamId, Http2Headers headers, boolean isLast)
             throws Http2Exception {
+        clientConnection.markInputDecoded();
         Http2Stream stream = connection().stream(streamId);
         Http2Exchange exchange = stream.getProperty(exchangeKey);
         if (exchange == null) {
@@ -103,7 +104,7 @@ final class Http2Handler extends Http2ConnectionHandler {
             }
             exchange = new Http2Exchange(this, context, stream, headers);
             stream.setProperty(exchangeKey, exchange);
-            exchange.start(service);
+            exchange.start(service, Exchange.estimateHeadBytes(exchange.target, headers.iterator()));
         }
         if (isLast) exchange.receiveFrame(Unpooled.EMPTY_BUFFER, /* isLast= */ true);
     }
@@ -126,6 +127,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
         @Override
         public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean isLast) {
+            clientConnection.markInputDecoded();
             Http2Exchange exchange = connection().stream(streamId).getProperty(exchangeKey);
             return padding + (exchange == null ? data.readableBytes() : exchange.receiveFrame(data, isLast));
         }
@@ -133,7 +135,7 @@ final class Http2Handler extends Http2ConnectionHandler {
         @Override
         public void onStreamClosed(Http2Stream stream) {
             Http2Exchange exchange = stream.getProperty(exchangeKey);
-            if (exchange != null) exchange.end();
+            if (exchange != null) exchange.release();
         }
     }
 

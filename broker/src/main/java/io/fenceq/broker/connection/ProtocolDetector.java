@@ -52,6 +52,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
                 new HttpDecoderConfig()
                         .setMaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES)
                         .setMaxHeaderSize(ClientLimits.MAX_HEADER_BYTES)
+                        .setHeadersFactory(BoundedHeadersFactory.INSTANCE)
+                        .setTrailersFactory(BoundedHeadersFactory.INSTANCE)
                         .setMaxChunkSize(ClientLimits.MAX_READ_BYTES),
                 ClientLimits.MAX_CALLS_PER_CONNECTION);
         var handler = new Http1Handler(connection, service);

@@ -1,6 +1,7 @@
 package io.fenceq.broker.grpc;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
 import io.fenceq.broker.connection.Http2Exchange;
 import io.fenceq.broker.problem.ApiException;
 import io.fenceq.core.common.MemoryBudget;
@@ -18,6 +19,14 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
     /** The limit on input that is not yet forwarded. It is small, because these calls need no token. */
     private static final int MAX_BUFFERED_BYTES = MemoryBudget.SMALL_MESSAGE_BYTES;
 
+    /** These calls must not use the buffer budgets of authenticated ones. Their {@code ConnectionBudget} limits them. */
+    private static final MemoryBudget UNLIMITED_BUDGET = new MemoryBudget(Long.MAX_VALUE);
+
+    /** An estimate for both ends of the in-process call. */
+    private static final int TARGET_CALL_BYTES = 4 << 10;
+
+    private final Http2Exchange exchange;
+    private final boolean isSubscription;
     private final GrpcCall source;
     private final ClientCall<Message, Message> target;
     private final Message prototype;
@@ -25,15 +34,17 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
     private boolean isResponseRequested;
 
     @SuppressWarnings("unchecked") // The arguments and results of a protobuf service are messages.
-    ForwardedCall(
-            Http2Exchange exchange, MemoryBudget outputBudget, ManagedChannel channel, MethodDescriptor<?, ?> method) {
-        source = new GrpcCall(exchange, outputBudget);
+    ForwardedCall(Http2Exchange exchange, ManagedChannel channel, MethodDescriptor<?, ?> method) {
+        this.exchange = exchange;
+        isSubscription = method.getType() == MethodDescriptor.MethodType.SERVER_STREAMING;
+        source = new GrpcCall(exchange, UNLIMITED_BUDGET, UNLIMITED_BUDGET);
         target = channel.newCall(
                 (MethodDescriptor<Message, Message>) method, CallOptions.DEFAULT.withExecutor(exchange.getEventLoop()));
         prototype = GrpcApi.getArgumentPrototype(method);
     }
 
     void start() {
+        exchange.addHeldBytes(TARGET_CALL_BYTES);
         target.start(this, new Metadata());
         source.start(this);
         onProgress();
@@ -83,9 +94,18 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
                     ErrorCode.PAYLOAD_TOO_LARGE, "the unanswered input exceeds " + MAX_BUFFERED_BYTES + " bytes"));
         }
         for (Message argument; target.isReady() && (argument = source.pollMessage(prototype)) != null; ) {
+            // Parsed unknown fields can take a hundred times their size on the wire.
+            argument = argument.toBuilder()
+                    .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                    .build();
             target.sendMessage(argument);
+            // The health service keeps its argument until the call ends.
+            exchange.addHeldBytes(argument.getSerializedSize());
+            if (exchange.isEnded()) return;
         }
         isInputEnded = source.isInputExhausted();
-        if (isInputEnded) target.halfClose();
+        if (!isInputEnded) return;
+        if (isSubscription) exchange.disableTimeout();
+        target.halfClose();
     }
 }

@@ -11,7 +11,6 @@ import io.fenceq.broker.connection.Http2Exchange;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.RequestBody;
 import io.fenceq.broker.problem.ApiException;
-import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
@@ -61,8 +60,10 @@ public final class GrpcApi {
                     return;
                 }
                 GrpcResponses.writeHeaders(exchange);
-                var unused = GrpcResponses.writeMessage(exchange, operation.getResult(response));
+                Message result = operation.getResult(response);
+                var unused = GrpcResponses.writeMessage(exchange, result);
                 GrpcResponses.sendStatus(exchange, Status.OK);
+                exchange.addHeldBytes(result.getSerializedSize());
             });
         });
     }
@@ -92,10 +93,9 @@ public final class GrpcApi {
         }
         int byteCount = message.length;
         if (byteCount > ClientLimits.MAX_MESSAGE_BYTES) throw new ApiException(GrpcProblems.MESSAGE_TOO_LARGE);
-        MemoryBudget budget = exchange.connection.inputBudget;
-        budget.addBytes(byteCount);
-        exchange.addEndListener(() -> budget.addBytes(-byteCount));
-        RequestBody.checkBudget(budget, byteCount);
+        exchange.addInputBytes(byteCount);
+        RequestBody.checkBudget(exchange.connection.inputBudget, byteCount);
+        exchange.addHeldBytes(byteCount);
         return message;
     }
 }

@@ -26,6 +26,8 @@ final class GrpcCall {
     /** The time that a client may make no progress in reading its output, or take to send one message. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(250);
+
     interface Listener {
         /** Input arrived or ended, or delayed output was written. */
         void onProgress();
@@ -48,21 +50,23 @@ final class GrpcCall {
     private long unsentBytes;
     private long unsentSinceNanos;
     private long lastWriteNanos;
+    private long chargedBytes;
+    private @Nullable Future<?> stallTimer;
 
-    GrpcCall(Http2Exchange exchange, MemoryBudget outputBudget) {
+    GrpcCall(Http2Exchange exchange, MemoryBudget inputBudget, MemoryBudget outputBudget) {
         this.exchange = exchange;
         this.outputBudget = outputBudget;
-        input = new GrpcMessageBuffer(exchange.connection.inputBudget);
+        input = new GrpcMessageBuffer(inputBudget);
     }
 
     /** Writes the response headers, which leave with the first message. */
     void start(Listener newListener) {
         listener = newListener;
-        exchange.disableTimeout();
         exchange.setDataListener(this::handleData);
         GrpcResponses.writeHeaders(exchange);
         exchange.addEndListener(() -> {
             discardInput();
+            if (stallTimer != null) stallTimer.cancel(false);
             newListener.onClosed();
         });
     }
@@ -72,8 +76,9 @@ final class GrpcCall {
         M message = input.pollMessage(prototype);
         if (message == null && input.getBufferedBytes() > 0) {
             if (isHalfClosed) throw ApiException.createInvalidArgument("the stream ends in the middle of a message");
-            if (!isMessageIncomplete) incompleteSinceNanos = System.nanoTime();
+            if (!isMessageIncomplete) incompleteSinceNanos = exchange.connection.getNanos();
             isMessageIncomplete = true;
+            scheduleStallCheck();
         } else {
             isMessageIncomplete = false;
         }
@@ -102,24 +107,21 @@ final class GrpcCall {
         return unsentBytes;
     }
 
-    /** Also enforces the timeouts, which need no timer because the core sends a frame at least every 500 ms. */
     void sendMessage(MessageLite message) {
         if (exchange.isEnded()) return;
-        if ((unsentBytes > 0 || isMessageIncomplete) && isStalled(System.nanoTime())) {
-            exchange.connection.abort();
-            return;
-        }
         ChannelFuture written = GrpcResponses.writeMessage(exchange, message);
         exchange.flush();
         if (written.isDone()) return;
         if (unsentBytes == 0) {
-            unsentSinceNanos = System.nanoTime();
+            unsentSinceNanos = exchange.connection.getNanos();
             lastWriteNanos = unsentSinceNanos;
         }
         int byteCount = ClientLimits.GRPC_PREFIX_BYTES + message.getSerializedSize();
         unsentBytes += byteCount;
         outputBudget.addBytes(byteCount);
         written.addListener(result -> handleWritten(byteCount));
+        scheduleStallCheck();
+        chargeBuffers();
     }
 
     /** Finishes the response. */
@@ -150,6 +152,23 @@ final class GrpcCall {
         notifyProgress();
     }
 
+    private void chargeBuffers() {
+        long delta = input.getCapacity() + unsentBytes - chargedBytes;
+        chargedBytes += delta;
+        exchange.addHeldBytes(delta);
+    }
+
+    private void scheduleStallCheck() {
+        if (stallTimer != null || exchange.isEnded()) return;
+        stallTimer = exchange.getEventLoop().schedule(this::checkStall, STALL_CHECK_INTERVAL.toNanos(), NANOSECONDS);
+    }
+
+    private void checkStall() {
+        stallTimer = null;
+        if (isStalled(exchange.connection.getNanos())) exchange.connection.abort();
+        else if (unsentBytes > 0 || isMessageIncomplete) scheduleStallCheck();
+    }
+
     private boolean isStalled(long nowNanos) {
         if (isMessageIncomplete && nowNanos - incompleteSinceNanos > STALL_TIMEOUT.toNanos()) return true;
         if (unsentBytes == 0) return false;
@@ -160,13 +179,14 @@ final class GrpcCall {
     private void handleWritten(int byteCount) {
         unsentBytes -= byteCount;
         outputBudget.addBytes(-byteCount);
-        lastWriteNanos = System.nanoTime();
+        lastWriteNanos = exchange.connection.getNanos();
         // Netty is in the middle of a flush here.
         if (!isInputDiscarded) exchange.getEventLoop().execute(this::notifyProgress);
     }
 
     private void notifyProgress() {
         if (listener != null && !exchange.isEnded()) listener.onProgress();
+        chargeBuffers();
     }
 
     private void acknowledgeInput() {

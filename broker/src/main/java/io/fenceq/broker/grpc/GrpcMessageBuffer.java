@@ -33,6 +33,10 @@ public final class GrpcMessageBuffer {
         return writeIndex - readIndex;
     }
 
+    int getCapacity() {
+        return bytes.length;
+    }
+
     public void appendBytes(ByteBuf data) {
         int length = data.readableBytes();
         if (writeIndex + length > bytes.length) {

@@ -3,7 +3,6 @@ package io.fenceq.broker.grpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.broker.http.Exchange;
-import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
@@ -70,15 +69,14 @@ public final class GrpcMetaServices implements AutoCloseable {
     }
 
     /** Returns the service of each method, by its path. */
-    public Map<String, Consumer<Exchange>> createServices(MemoryBudget outputBudget) {
+    public Map<String, Consumer<Exchange>> createServices() {
         Map<String, Consumer<Exchange>> servicesByPath = new HashMap<>();
         for (ServerServiceDefinition definition : definitions) {
             for (MethodDescriptor<?, ?> method :
                     definition.getServiceDescriptor().getMethods()) {
                 servicesByPath.put(
                         "/" + method.getFullMethodName(),
-                        exchange -> new ForwardedCall(
-                                        GrpcResponses.requireGrpcExchange(exchange), outputBudget, channel, method)
+                        exchange -> new ForwardedCall(GrpcResponses.requireGrpcExchange(exchange), channel, method)
                                 .start());
             }
         }

@@ -21,10 +21,12 @@ public final class StreamApi {
     }
 
     public void serveStream(Exchange exchange) {
-        var call = new GrpcCall(GrpcResponses.requireGrpcExchange(exchange), outputBudget);
+        var call = new GrpcCall(
+                GrpcResponses.requireGrpcExchange(exchange), exchange.connection.inputBudget, outputBudget);
         var stream = new GrpcStream(exchange, call, gatewayAccess);
         streams.add(stream);
         exchange.addEndListener(() -> streams.remove(stream));
+        exchange.disableTimeout();
         stream.start();
     }
 

@@ -1,5 +1,6 @@
 package io.fenceq.broker.http;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.fenceq.broker.config.ClientLimits;
 import io.fenceq.broker.problem.ApiException;
@@ -14,7 +15,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,13 @@ public abstract class Exchange {
     /** A client may finish its upload before it reads a refusal, so this much of an unread body is discarded. */
     private static final int MAX_DISCARDED_BYTES = 4 * ClientLimits.MAX_MESSAGE_BYTES;
 
+    /** An estimate for the objects of a call, without its headers and messages. */
+    private static final int CALL_BYTES = 2 << 10;
+
+    private static final int HEADER_FIELD_BYTES = 128;
+    private static final CharMatcher TARGET_SEPARATORS = CharMatcher.anyOf("/&");
+
+    private static final String EVICTION_DETAIL = "the broker holds too much memory for its clients' calls";
     private static final Problem TIMED_OUT = Problems.create(
             ErrorCode.OUTCOME_UNKNOWN, "the call did not end within " + ClientLimits.CALL_TIMEOUT.toSeconds() + " s");
     private static final Problem INTERNAL_ERROR =
@@ -52,12 +62,23 @@ public abstract class Exchange {
     private Consumer<Problem> problemSender = problem -> sendResponse(HttpProblems.renderProblem(problem));
     private @Nullable Principal principal;
     private @Nullable RequestBody body;
+    private CallerClass callerClass = CallerClass.UNAUTHENTICATED;
+
+    /** All memory of the exchange. It is charged once the service has had the chance to set {@link #callerClass}. */
+    private long heldBytes;
+
+    /** The part of the request that counts against the input budget while the caller is authenticated. */
+    private long inputBytes;
+
     private long deadlineNanos;
     private long discardedBytes;
     private int responseBytes;
     private boolean hasTimeout = true;
     private boolean isAnswered;
     private boolean isEnded;
+    private boolean isStarted;
+    private boolean isCharged;
+    private boolean isReleased;
 
     protected Exchange(
             ClientConnection connection, HttpMethod method, String target, @Nullable CharSequence authority) {
@@ -84,6 +105,22 @@ public abstract class Exchange {
     /** Ends the exchange without waiting for the client. */
     protected abstract void abort();
 
+    /** Passes the output that is written so far to the socket. */
+    public abstract void flush();
+
+    /** Estimates the memory of a call with the request target {@code target} and the headers {@code fields}. */
+    public static int estimateHeadBytes(String target, Iterator<Map.Entry<CharSequence, CharSequence>> fields) {
+        // The target is also kept as a path, and as parsed segments and parameters.
+        int byteCount = CALL_BYTES + 3 * target.length() + HEADER_FIELD_BYTES * TARGET_SEPARATORS.countIn(target);
+        while (fields.hasNext()) {
+            Map.Entry<CharSequence, CharSequence> field = fields.next();
+            byteCount += HEADER_FIELD_BYTES
+                    + field.getKey().length()
+                    + field.getValue().length();
+        }
+        return byteCount;
+    }
+
     public final @Nullable String findHeader(CharSequence name) {
         List<String> values = listHeaderValues(name);
         return values.isEmpty() ? null : values.get(0);
@@ -100,6 +137,30 @@ public abstract class Exchange {
 
     public final void setPrincipal(Principal principal) {
         this.principal = principal;
+        setCallerClass(CallerClass.AUTHENTICATED);
+    }
+
+    /** Moves the exchange's memory to the budget of {@code newClass}. An authenticated exchange stays so. */
+    public final void setCallerClass(CallerClass newClass) {
+        if (callerClass == CallerClass.AUTHENTICATED) return;
+        if (isCharged) connection.addExchangeBytes(callerClass, -heldBytes);
+        callerClass = newClass;
+        if (newClass == CallerClass.AUTHENTICATED && inputBytes > 0) connection.inputBudget.addBytes(inputBytes);
+        if (isCharged) connection.addExchangeBytes(newClass, heldBytes);
+        if (newClass == CallerClass.AUTHENTICATED) connection.markAuthenticated();
+    }
+
+    /** Charges memory until {@link #release}. A positive {@code delta} can end any exchange, including this one. */
+    public final void addHeldBytes(long delta) {
+        heldBytes += delta;
+        if (isCharged) connection.addExchangeBytes(callerClass, delta);
+    }
+
+    /** Charges a part of the request to the input budget until the exchange ends. */
+    public final void addInputBytes(long delta) {
+        if (isEnded || delta == 0) return;
+        inputBytes += delta;
+        if (callerClass == CallerClass.AUTHENTICATED) connection.inputBudget.addBytes(delta);
     }
 
     /** Sets how {@link #sendProblem} answers. The default is a problem document. */
@@ -124,10 +185,7 @@ public abstract class Exchange {
      */
     public final void readBody(int maxBytes, Consumer<byte[]> consumer) {
         String lengthHeader = findHeader(HttpHeaderNames.CONTENT_LENGTH);
-        var newBody = new RequestBody(
-                connection.inputBudget, lengthHeader == null ? null : Longs.tryParse(lengthHeader), maxBytes, consumer);
-        body = newBody;
-        addEndListener(newBody::releaseBudget);
+        body = new RequestBody(this, lengthHeader == null ? null : Longs.tryParse(lengthHeader), maxBytes, consumer);
         if (expectsContinue()) writeContinue();
     }
 
@@ -136,6 +194,7 @@ public abstract class Exchange {
         if (!tryAnswer()) return;
         responseBytes = response.content().readableBytes();
         writeResponse(response);
+        addHeldBytes(responseBytes);
     }
 
     /** Passes the value of {@code future}, which may complete on any thread, to {@code sender}, or answers its failure. */
@@ -156,16 +215,21 @@ public abstract class Exchange {
         return responseBytes;
     }
 
-    /** Passes the exchange to {@code service}, which may throw {@link ApiException}. */
-    public final void start(Consumer<Exchange> service) {
+    /** Passes the exchange to {@code service}, which may throw {@link ApiException}. See {@link #estimateHeadBytes}. */
+    public final void start(Consumer<Exchange> service, int headBytes) {
         // A decoder can still emit buffered requests after its connection has closed.
         if (!connection.channel.isActive()) {
             end();
             return;
         }
         deadlineNanos = connection.getNanos() + ClientLimits.CALL_TIMEOUT.toNanos();
+        isStarted = true;
+        heldBytes = headBytes;
         connection.addExchange(this);
         runService(() -> service.accept(this));
+        if (isReleased) return;
+        isCharged = true;
+        connection.addExchangeBytes(callerClass, heldBytes);
     }
 
     /** Copies or discards a part of the body. The caller releases {@code data}. */
@@ -183,11 +247,23 @@ public abstract class Exchange {
     /** Has no effect the second time. */
     public final void end() {
         if (isEnded) return;
+        addInputBytes(-inputBytes);
         isEnded = true;
         tryAnswer();
-        connection.removeExchange(this);
+        if (!hasTimeout) deadlineNanos = connection.getNanos() + ClientLimits.CALL_TIMEOUT.toNanos();
+        hasTimeout = true;
+        if (isStarted) connection.countEndedExchange();
         endListeners.forEach(Runnable::run);
         endListeners.clear();
+    }
+
+    /** The connection keeps the exchange no longer. That is after its end if the client has not finished its request. */
+    public final void release() {
+        isReleased = true;
+        addHeldBytes(-heldBytes);
+        isCharged = false;
+        connection.removeExchange(this);
+        end();
     }
 
     public final boolean isEnded() {
@@ -198,7 +274,7 @@ public abstract class Exchange {
         return HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(findHeader(HttpHeaderNames.EXPECT));
     }
 
-    protected final boolean isAnswered() {
+    public final boolean isAnswered() {
         return isAnswered;
     }
 
@@ -208,6 +284,23 @@ public abstract class Exchange {
         isAnswered = true;
         body = null;
         return isFirst;
+    }
+
+    final boolean isChargedTo(CallerClass chargedClass) {
+        return isCharged && callerClass == chargedClass;
+    }
+
+    /** Answers with a retryable problem if that is still possible, and stops waiting for the client. */
+    final void evict() {
+        if (!isAnswered) {
+            boolean mayBeApplied = callerClass == CallerClass.AUTHENTICATED && body == null;
+            sendProblem(
+                    Problems.create(mayBeApplied ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED, EVICTION_DETAIL));
+        }
+        flush();
+        if (isReleased) return;
+        abort();
+        flush();
     }
 
     /** Returns the time until the next check. A client gets another timeout in which to read the error. */

@@ -43,9 +43,9 @@ public final class HttpProblems {
         if (decoderFailure instanceof TooLongHttpLineException) status = HttpResponseStatus.REQUEST_URI_TOO_LONG;
         if (decoderFailure instanceof TooLongHttpHeaderException)
             status = HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
-        String detail =
-                "the request must be valid HTTP, with a first line of at most " + ClientLimits.MAX_REQUEST_LINE_BYTES
-                        + " bytes and headers of at most " + ClientLimits.MAX_HEADER_BYTES + " bytes";
+        String detail = "the request must be valid HTTP, with a first line of at most "
+                + ClientLimits.MAX_REQUEST_LINE_BYTES + " bytes and at most " + ClientLimits.MAX_HEADER_COUNT
+                + " headers of at most " + ClientLimits.MAX_HEADER_BYTES + " bytes";
         return renderProblem(status, Problems.create(ErrorCode.INVALID_ARGUMENT, detail));
     }
 

@@ -10,14 +10,14 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the body of a unary call, and charges it to a budget until the call ends. */
+/** Collects the body of a unary call, and charges it to its exchange. */
 public final class RequestBody {
     private static final Problem OVERLOADED =
             Problems.create(ErrorCode.OVERLOADED, "the broker is receiving too many large requests");
 
     private static final byte[] EMPTY = new byte[0];
 
-    private final MemoryBudget budget;
+    private final Exchange exchange;
     private final int maxBytes;
     private final int maxCapacity;
     private final Consumer<byte[]> consumer;
@@ -28,8 +28,8 @@ public final class RequestBody {
     private int byteCount;
 
     /** Throws {@link ApiException} if {@code declaredLength} exceeds {@code maxBytes}. */
-    RequestBody(MemoryBudget budget, @Nullable Long declaredLength, int maxBytes, Consumer<byte[]> consumer) {
-        this.budget = budget;
+    RequestBody(Exchange exchange, @Nullable Long declaredLength, int maxBytes, Consumer<byte[]> consumer) {
+        this.exchange = exchange;
         this.maxBytes = maxBytes;
         this.consumer = consumer;
         maxCapacity = declaredLength == null ? maxBytes : checkLength(declaredLength);
@@ -45,20 +45,19 @@ public final class RequestBody {
         int offset = byteCount;
         int length = data.readableBytes();
         byteCount = checkLength((long) offset + length);
-        budget.addBytes(length);
-        checkBudget(budget, byteCount);
+        exchange.addInputBytes(length);
+        checkBudget(exchange.connection.inputBudget, byteCount);
         if (byteCount > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(byteCount, Math.min(2 * bytes.length, maxCapacity)));
+            int capacity = Math.max(byteCount, Math.min(2 * bytes.length, maxCapacity));
+            exchange.addHeldBytes(capacity - bytes.length);
+            if (exchange.isEnded()) return;
+            bytes = Arrays.copyOf(bytes, capacity);
         }
         data.getBytes(data.readerIndex(), bytes, offset, length);
         if (!isLast) return;
         byte[] body = byteCount == bytes.length ? bytes : Arrays.copyOf(bytes, byteCount);
         bytes = EMPTY;
         consumer.accept(body);
-    }
-
-    void releaseBudget() {
-        budget.addBytes(-byteCount);
     }
 
     private int checkLength(long length) {

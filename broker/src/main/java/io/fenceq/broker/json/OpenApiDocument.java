@@ -15,14 +15,18 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The OpenAPI 3.1 description of {@link JsonApi}, generated from {@link HttpRoute#ALL} and the protobuf descriptors. */
 public final class OpenApiDocument {
     public static final String PATH = "/openapi.json";
 
-    private static final Supplier<String> TEXT =
-            Suppliers.memoize(() -> new OpenApiDocument().createDocument().toPrettyString() + "\n");
+    /** All responses share the array. */
+    private static final Supplier<CompletableFuture<byte[]>> CONTENT =
+            Suppliers.memoize(() -> CompletableFuture.supplyAsync(
+                    () -> (new OpenApiDocument().createDocument().toPrettyString() + "\n").getBytes(UTF_8)));
+
     private static final String JSON_TYPE = "application/json";
     private static final String PROBLEM_SCHEMA = "ProblemDocument";
 
@@ -31,8 +35,8 @@ public final class OpenApiDocument {
 
     private OpenApiDocument() {}
 
-    public static FullHttpResponse renderDocument() {
-        return HttpResponses.createJsonResponse(TEXT.get().getBytes(UTF_8));
+    public static CompletableFuture<FullHttpResponse> renderDocument() {
+        return CONTENT.get().thenApply(HttpResponses::createJsonResponse);
     }
 
     private ObjectNode createDocument() {

@@ -12,9 +12,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the web dashboard's static files. They need no token, because all data comes from the HTTP API. */
 public final class Dashboard {
@@ -34,11 +35,14 @@ public final class Dashboard {
             "css", "text/css; charset=utf-8",
             "svg", "image/svg+xml");
 
+    /** The files that have been requested and exist. All responses share their arrays. */
+    private static final Map<String, byte[]> CONTENTS_BY_NAME = new ConcurrentHashMap<>();
+
     private Dashboard() {}
 
     /** The path of {@code exchange} is "/", or starts with {@link #ASSET_PREFIX}. */
     public static void serveFile(Exchange exchange) {
-        exchange.answerWhenComplete(CompletableFuture.supplyAsync(() -> renderFile(exchange)), exchange::sendResponse);
+        exchange.sendResponse(renderFile(exchange));
     }
 
     private static FullHttpResponse renderFile(Exchange exchange) {
@@ -46,15 +50,19 @@ public final class Dashboard {
                 exchange.path.equals("/") ? "index.html" : exchange.path.substring(ASSET_PREFIX.length()));
         String contentType = name.matches() ? CONTENT_TYPES_BY_EXTENSION.get(name.group("extension")) : null;
         if (contentType == null) return HttpProblems.renderMissingRoute(exchange, List.of());
-        try (InputStream file = Dashboard.class.getResourceAsStream(RESOURCE_DIRECTORY + name.group())) {
-            if (file == null) return HttpProblems.renderMissingRoute(exchange, List.of());
-            FullHttpResponse response =
-                    HttpResponses.createResponse(HttpResponseStatus.OK, contentType, file.readAllBytes());
-            response.headers()
-                    .add(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-                    .add("x-content-type-options", "nosniff")
-                    .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
-            return response;
+        byte[] content = CONTENTS_BY_NAME.computeIfAbsent(name.group(), Dashboard::readFile);
+        if (content == null) return HttpProblems.renderMissingRoute(exchange, List.of());
+        FullHttpResponse response = HttpResponses.createResponse(HttpResponseStatus.OK, contentType, content);
+        response.headers()
+                .add(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .add("x-content-type-options", "nosniff")
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
+        return response;
+    }
+
+    private static byte @Nullable [] readFile(String name) {
+        try (InputStream file = Dashboard.class.getResourceAsStream(RESOURCE_DIRECTORY + name)) {
+            return file == null ? null : file.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

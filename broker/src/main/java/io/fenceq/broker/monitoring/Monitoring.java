@@ -4,7 +4,9 @@ import io.fenceq.broker.call.BufferBudgets;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.codec.JsonWriter;
 import io.fenceq.broker.config.BrokerSecurity;
+import io.fenceq.broker.config.ClientLimits;
 import io.fenceq.broker.http.ApiTarget;
+import io.fenceq.broker.http.ConnectionBudget;
 import io.fenceq.broker.http.HttpProblems;
 import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.broker.runtime.RoleLoop;
@@ -14,9 +16,11 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves health, status and metrics. Each answer passes through the core thread, and so shows that it is running. */
 public final class Monitoring {
@@ -30,6 +34,7 @@ public final class Monitoring {
     private final IntSupplier streamCount;
     private final BufferBudgets budgets;
     private final BrokerSecurity security;
+    private @Nullable CompletableFuture<FullHttpResponse> latestMetrics;
 
     public Monitoring(
             RoleLoop<BrokerCore> coreLoop,
@@ -67,10 +72,15 @@ public final class Monitoring {
         });
     }
 
-    public CompletableFuture<FullHttpResponse> renderMetrics() {
-        CompletableFuture<MetricsPage> page = new CompletableFuture<>();
-        coreLoop.execute(() -> collectMetrics(page::complete));
-        return page.thenApplyAsync(MetricsPage::renderResponse);
+    /** Concurrent requests share one page, because no budget counts a page while it is collected. */
+    public synchronized CompletableFuture<FullHttpResponse> renderMetrics() {
+        if (latestMetrics == null || latestMetrics.isDone()) {
+            CompletableFuture<MetricsPage> page = new CompletableFuture<>();
+            coreLoop.execute(() -> collectMetrics(page::complete));
+            latestMetrics = page.orTimeout(ClientLimits.CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .thenApplyAsync(MetricsPage::renderResponse);
+        }
+        return latestMetrics.thenApply(FullHttpResponse::retainedDuplicate);
     }
 
     public CompletableFuture<Boolean> queryReadiness() {
@@ -95,6 +105,12 @@ public final class Monitoring {
                 "fenceq_client_output_bytes",
                 "Bytes that client streams have not read.",
                 budgets.output().getUsedBytes());
+        page.addGauge(
+                "fenceq_client_held_bytes",
+                "Estimated bytes that client connections and their calls hold in all.",
+                budgets.connections().values().stream()
+                        .mapToLong(ConnectionBudget::getUsedBytes)
+                        .sum());
         page.addSecurity(security);
         BrokerCore core = coreLoop.getRole();
         if (core == null) {

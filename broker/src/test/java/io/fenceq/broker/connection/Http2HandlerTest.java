@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.fenceq.broker.config.ClientLimits;
+import io.fenceq.broker.grpc.GrpcMetaServices;
+import io.fenceq.broker.http.CallerClass;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpResponses;
 import io.netty.buffer.ByteBuf;
@@ -24,7 +26,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @SuppressWarnings("FutureReturnValueIgnored") // The tests check the connection's output.
 class Http2HandlerTest {
@@ -140,6 +147,61 @@ class Http2HandlerTest {
         assertFalse(connection.channel.isOpen());
     }
 
+    @Test
+    void evictsOldestUnauthenticatedCallsAndKeepsAuthenticatedOnes() throws Exception {
+        var page = new byte[100 << 10];
+        connection.publicServicesByPath.put(
+                "/page", exchange -> exchange.sendResponse(HttpResponses.createJsonResponse(page)));
+        Http2Exchange authenticated = openStream(1);
+        for (int index = 1; index <= 150; index++) sendRequestHeaders(1 + 2 * index, "/page");
+
+        long openCount = connection.exchanges.stream()
+                .filter(exchange -> !exchange.isEnded())
+                .count();
+        assertEquals(TestConnection.BUFFER_BUDGET_BYTES / 2.0 / page.length, (double) openCount, 2);
+        assertEquals(3, readFrames(Http2FrameTypes.RST_STREAM).get(0).streamId);
+        assertFalse(Iterables.getLast(connection.exchanges).isEnded());
+        assertFalse(authenticated.isEnded());
+        connection.channel.close();
+        for (CallerClass callerClass : CallerClass.values()) assertEquals(0, connection.getHeldBytes(callerClass));
+    }
+
+    @Test
+    void resetsAnsweredCallWhoseRequestNeverEnds() throws Exception {
+        openStream(1);
+        long initialBytes = connection.getHeldBytes(CallerClass.AUTHENTICATED);
+        sendRequestHeaders(3, "/refuse");
+        assertTrue(connection.getHeldBytes(CallerClass.AUTHENTICATED) > initialBytes);
+        connection.advanceTime(ClientLimits.CALL_TIMEOUT);
+        assertEquals(3, Iterables.getOnlyElement(readFrames(Http2FrameTypes.RST_STREAM)).streamId);
+        assertEquals(initialBytes, connection.getHeldBytes(CallerClass.AUTHENTICATED));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/grpc.health.v1.Health/Check, 0, 90",
+        "/grpc.health.v1.Health/Check, 3, 31",
+        "/grpc.health.v1.Health/Check, 5, 90",
+        "/grpc.health.v1.Health/Watch, 0, 90",
+        "/grpc.health.v1.Health/Watch, 3, 31",
+        "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo, 0, 90",
+        "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo, 3, 31"
+    })
+    void endsIncompleteHealthAndReflectionCalls(String path, int byteCount, int timeoutSeconds) throws Exception {
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+        try (var services = new GrpcMetaServices(CompletableFuture::new, executor)) {
+            connection.publicServicesByPath.putAll(services.createServices());
+            sendRequestHeaders(1, path);
+            sendFrame(Http2FrameTypes.DATA, 1, Unpooled.wrappedBuffer(new byte[byteCount]));
+            connection.advanceTime(Duration.ofSeconds(timeoutSeconds - 1));
+            assertFalse(connection.exchanges.get(0).isEnded());
+            connection.advanceTime(Duration.ofSeconds(1));
+            assertTrue(connection.exchanges.get(0).isEnded());
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
     private Http2Exchange openStream(int streamId) throws Http2Exception {
         sendRequestHeaders(streamId, "/stream");
         var exchange = (Http2Exchange) Iterables.getLast(connection.exchanges);
@@ -156,7 +218,11 @@ class Http2HandlerTest {
         ByteBuf block = Unpooled.buffer();
         headersEncoder.encodeHeaders(
                 streamId,
-                new DefaultHttp2Headers().method("POST").scheme("http").path(path),
+                new DefaultHttp2Headers()
+                        .method("POST")
+                        .scheme("http")
+                        .path(path)
+                        .add("content-type", "application/grpc"),
                 block);
         sendFrame(Http2FrameTypes.HEADERS, streamId, block);
     }

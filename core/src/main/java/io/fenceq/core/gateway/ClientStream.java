@@ -15,6 +15,7 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeaseNotice;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
@@ -39,6 +40,9 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     // Counted in checks of 100 ms rather than in time, so that a pause of this broker is not taken for the worker's.
     private static final int SILENT_CHECKS_BEFORE_CLOSE = 300;
 
+    /** go_away waits this long for the hand-outs that are on their way. A later one becomes a lease notice. */
+    private static final int CHECKS_BEFORE_GO_AWAY = 2;
+
     private final Gateway gateway;
     private final Principal principal;
     private final CallerStatus callerStatus = new CallerStatus();
@@ -53,7 +57,9 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     private int pendingRequestCount;
     private long lastFrameNanos;
     private int silentCheckCount;
+    private int goAwayCheckCount;
     private boolean isGoingAway;
+    private boolean isGoAwaySent;
     private boolean isReportedSlow;
     private boolean isClosed;
 
@@ -77,6 +83,10 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
 
     @Override
     public void pushTask(LeasedTask task, int bytes) {
+        if (isGoAwaySent) {
+            append(FrameWriter.SMALL_MESSAGE_BYTES).addLeaseNotices(createNotice(task));
+            return;
+        }
         postponeHeartbeat();
         writer.appendUrgent(bytes).addTasks(task);
     }
@@ -139,8 +149,16 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     void sendGoAway() {
         if (isGoingAway) return;
         isGoingAway = true;
-        append(0).setGoAway(true);
         if (session != null) session.stop();
+        sendGoAwayIfDue();
+    }
+
+    @Override
+    public void sendGoAwayIfDue() {
+        if (!isGoingAway || isGoAwaySent) return;
+        if (session != null && session.hasPulls() && goAwayCheckCount < CHECKS_BEFORE_GO_AWAY) return;
+        isGoAwaySent = true;
+        append(0).setGoAway(true);
     }
 
     void checkLiveness() {
@@ -153,6 +171,8 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         if (session == null) return;
         session.offerCredits();
         session.acknowledgeStopIfDue();
+        if (isGoingAway) goAwayCheckCount++;
+        sendGoAwayIfDue();
         if (workerHints != null && !isGoingAway) workerHints.sendHintIfChanged();
         if (++silentCheckCount >= SILENT_CHECKS_BEFORE_CLOSE) close();
     }
@@ -210,6 +230,17 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
             sendResponse(id, response);
         });
         cancellationsByPollId.replace(pollId, cancellation);
+    }
+
+    private static LeaseNotice createNotice(LeasedTask task) {
+        return LeaseNotice.newBuilder()
+                .setQueue(task.getQueue())
+                .setQueueId(task.getQueueId())
+                .setPartition(task.getPartition())
+                .setTaskId(task.getTaskId())
+                .setAttempt(task.getAttempt())
+                .setReceipt(task.getReceipt())
+                .build();
     }
 
     private static boolean hasUnavailableResult(Response response) {

@@ -11,5 +11,8 @@ public interface SessionStream {
 
     void pushTask(LeasedTask task, int bytes);
 
+    /** Sends a go_away that has waited for the session's pulls. */
+    void sendGoAwayIfDue();
+
     void close();
 }

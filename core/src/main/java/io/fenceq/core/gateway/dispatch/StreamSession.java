@@ -169,6 +169,11 @@ public final class StreamSession extends Session {
     @Override
     void onPullEnded() {
         acknowledgeStopIfDue();
+        stream.sendGoAwayIfDue();
+    }
+
+    public boolean hasPulls() {
+        return !pulls.isEmpty();
     }
 
     public void acknowledgeStopIfDue() {

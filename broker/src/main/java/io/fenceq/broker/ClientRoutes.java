@@ -38,6 +38,7 @@ final class ClientRoutes {
     private static final Route DASHBOARD = new Route(PAGE_METHODS, Dashboard::serveFile);
 
     private final Map<String, Route> routesByPath = new HashMap<>();
+    private final CallAudit callAudit = new CallAudit();
     private final OriginPolicy originPolicy;
     private final AccessControl accessControl;
     private final CallGate callGate;
@@ -81,6 +82,7 @@ final class ClientRoutes {
         else if (grpcExchange != null)
             exchange.setProblemSender(problem -> GrpcResponses.sendProblem(grpcExchange, problem));
 
+        exchange.setOutcomeListener(outcome -> callAudit.recordOutcome(exchange, outcome));
         originPolicy.checkRequest(exchange);
         boolean isJson = exchange.path.startsWith(ApiTarget.PREFIX);
         if (isJson || exchange.path.startsWith(GRPC_PREFIX)) accessControl.getPrincipal(exchange);

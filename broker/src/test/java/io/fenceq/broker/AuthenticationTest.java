@@ -28,7 +28,9 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.MetadataUtils;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -178,6 +180,23 @@ class AuthenticationTest {
         String leases = send(ADMIN.text(), "POST", "/v1/leases", "{'queues':['billing.*'],'waitMillis':20000}")
                 .body();
         assertTrue(leases.contains("first"), leases);
+    }
+
+    @Test
+    void refusesRequestWhoseTokenWasRevokedBeforeItsBodyEnded() throws Exception {
+        try (Socket socket = new Socket()) {
+            socket.connect(broker.getSocketAddress());
+            String head = "DELETE " + QUEUE_PATH + " HTTP/1.1\r\nauthorization: Bearer " + ADMIN.text()
+                    + "\r\nexpect: 100-continue\r\ncontent-length: 2\r\n\r\n";
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            assertEquals("HTTP/1.1 100 Continue", reader.readLine() + reader.readLine());
+            writeTokens(BILLING.token());
+            waitUntil(() -> tokens.findEntry(ADMIN.token().id()) == null);
+            socket.getOutputStream().write("{}".getBytes(UTF_8));
+            assertEquals("HTTP/1.1 401 Unauthorized", reader.readLine());
+        }
+        assertEquals(200, send(BILLING.text(), "GET", QUEUE_PATH, "").statusCode());
     }
 
     @Test

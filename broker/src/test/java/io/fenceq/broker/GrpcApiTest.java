@@ -19,6 +19,7 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Subscription;
 import io.grpc.CallOptions;
@@ -197,6 +198,25 @@ class GrpcApiTest {
                 Status.Code.NOT_FOUND,
                 ErrorCode.QUEUE_NOT_FOUND,
                 () -> stub.enqueueTask(TASK.toBuilder().setQueue("missing").build()));
+    }
+
+    @Test
+    void keepsRefusalOfLongTextWithinTheMetadataLimit() {
+        String taskKey = Character.toString(0x1F600).repeat(1_000);
+        assertRefused(
+                Status.Code.INVALID_ARGUMENT,
+                ErrorCode.INVALID_ARGUMENT,
+                () -> stub.enqueueTask(TASK.toBuilder().setTaskKey(taskKey).build()));
+    }
+
+    @Test
+    void refusesUnknownFieldOfNextStep() {
+        var completion = CompleteTaskRequest.newBuilder()
+                .setNextStep(NextStep.newBuilder().setUnknownFields(UNKNOWN_FIELD))
+                .build();
+        String message = assertThrows(StatusRuntimeException.class, () -> stub.completeTask(completion))
+                .getMessage();
+        assertTrue(message.contains("NextStep has an unknown field"), message);
     }
 
     @Test

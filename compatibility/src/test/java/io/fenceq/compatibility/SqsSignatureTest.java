@@ -1,5 +1,6 @@
 package io.fenceq.compatibility;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,8 @@ import io.fenceq.broker.auth.TokenRegistry;
 import io.fenceq.broker.config.BrokerSecurity;
 import io.fenceq.core.access.Action;
 import io.fenceq.transport.TransportSecurity;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -91,6 +94,23 @@ class SqsSignatureTest {
                     consumer.deleteMessageBatch(request -> request.queueUrl(url).entries(entry))
                             .failed());
         }
+    }
+
+    @Test
+    void auditsAnActionThatIsRefusedAtItsFirstRead() {
+        PrintStream original = System.err;
+        var log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try (SqsClient consumer = createClient(CONSUMER.id(), CONSUMER.signingSecret())) {
+            SqsTestBase.assertError(
+                    "AccessDenied",
+                    () -> consumer.setQueueAttributes(request ->
+                            request.queueUrl("other.fifo").attributesWithStrings(Map.of("DelaySeconds", "9"))));
+        } finally {
+            System.setErr(original);
+        }
+        String expected = "tokenId=" + CONSUMER.id() + " outcome=AccessDenied resource=other.fifo";
+        assertTrue(log.toString(UTF_8).contains(expected), log.toString(UTF_8));
     }
 
     @Test

@@ -43,6 +43,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -216,6 +218,34 @@ class SecureClusterTest {
                 .strip()
                 .replaceFirst(".*\\.", "");
         assertFalse(output.indexOf("hunter2") >= 0 || output.indexOf(secret) >= 0, output.toString());
+    }
+
+    @Test
+    void auditsOperatorCallsThatAreRefusedBeforeExecution() throws Exception {
+        ClientSecurity invalidSecurity = adminSecurity.withToken("ID.invalid");
+        var version = HttpClient.Version.HTTP_1_1;
+        send(invalidSecurity, version, 0, List.of("DELETE", "/v1/queues/refused", ""));
+        send(invalidSecurity, version, 0, List.of("GET", "/v1/%71ueues/refused/tasks/t/payload", ""));
+        send(invalidSecurity, version, 0, List.of("GET", "/v1/queues/refused", ""));
+        send(invalidSecurity, version, 0, List.of("POST", "/fenceq.v1.Fenceq/RepairTasks", ""));
+        send(adminSecurity, version, 0, List.of("PATCH", "/v1/queues/refused", "{'unknown':1}"));
+
+        List<String> records = new ArrayList<>();
+        for (String line :
+                Files.readAllLines(Path.of(cluster.findNode("broker-0").logFile()))) {
+            if (!line.contains("\"clientAddress\"")) continue;
+            JsonNode record = new ObjectMapper().readTree(line);
+            records.add(Stream.of("actor", "operation", "outcome")
+                    .map(name -> record.path(name).asText())
+                    .collect(Collectors.joining(":")));
+        }
+        assertEquals(
+                List.of(
+                        ":deleteQueue:UNAUTHENTICATED",
+                        ":getTaskPayload:UNAUTHENTICATED",
+                        ":repairTasks:UNAUTHENTICATED",
+                        "admin:updateQueue:INVALID_ARGUMENT"),
+                records);
     }
 
     private static void waitForStatusCode(int expected, ClientSecurity security) throws Exception {

@@ -7,6 +7,8 @@ import io.fenceq.core.access.Principal;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
@@ -21,13 +23,10 @@ public final class AuditLog {
     public static void recordOperatorAction(Principal principal, Request request, Response response) {
         FieldDescriptor operation = Request.getDescriptor()
                 .findFieldByNumber(request.getOperationCase().getNumber());
-        LoggingEventBuilder line = LOG.atInfo()
-                .addKeyValue("operation", operation.getJsonName())
-                .addKeyValue("actor", principal.name())
-                .addKeyValue("tokenId", principal.tokenId())
-                .addKeyValue(
-                        "outcome",
-                        response.hasProblem() ? response.getProblem().getCode().name() : "OK");
+        LoggingEventBuilder line = startRecord(
+                principal,
+                operation.getJsonName(),
+                response.hasProblem() ? response.getProblem().getCode().name() : "OK");
         line = addFields(line, (Message) request.getField(operation));
         if (response.hasRepairTasks() && !request.getRepairTasks().getDryRun()) {
             line = line.addKeyValue(
@@ -35,9 +34,26 @@ public final class AuditLog {
                     response.getRepairTasks().getResultsList().stream()
                             .filter(result -> !result.hasProblem())
                             .map(RepairResult::getTask)
-                            .map(task -> task.getPartition() + "/" + task.getTaskId())
+                            // A scheduled task has no ID yet.
+                            .map(task -> task.getPartition() + "/"
+                                    + (task.getTaskId() == 0 ? "key:" + task.getTaskKey() : task.getTaskId()))
                             .toList());
         }
+        line.log("Operator action");
+    }
+
+    /** For a call whose request may be unread or invalid. {@code principal} is null without a valid token. */
+    public static void recordCall(
+            @Nullable Principal principal,
+            String operation,
+            String outcome,
+            String resource,
+            SocketAddress clientAddress,
+            long omittedRecordCount) {
+        LoggingEventBuilder line = startRecord(principal, operation, outcome)
+                .addKeyValue("resource", Ascii.truncate(resource, MAX_VALUE_CHARS, "..."))
+                .addKeyValue("clientAddress", String.valueOf(clientAddress));
+        if (omittedRecordCount > 0) line = line.addKeyValue("omittedRecordCount", omittedRecordCount);
         line.log("Operator action");
     }
 
@@ -50,6 +66,14 @@ public final class AuditLog {
                 .addKeyValue("queues", token.queues())
                 .addKeyValue("expiresAt", token.expiresAt())
                 .log("Token change");
+    }
+
+    private static LoggingEventBuilder startRecord(@Nullable Principal principal, String operation, String outcome) {
+        return LOG.atInfo()
+                .addKeyValue("operation", operation)
+                .addKeyValue("actor", principal == null ? "" : principal.name())
+                .addKeyValue("tokenId", principal == null ? "" : principal.tokenId())
+                .addKeyValue("outcome", outcome);
     }
 
     private static LoggingEventBuilder addFields(LoggingEventBuilder line, Message message) {

@@ -58,7 +58,7 @@ public final class CallGate {
 
     /** Counts a unary call until it ends. */
     public void admitCall(Exchange exchange) {
-        callCount.incrementAndGet();
+        beginCall();
         exchange.addEndListener(this::endCall);
         boolean hasConnectionExpired =
                 isDrainedAsSlow.getAsBoolean() && exchange.connection.getAgeNanos() > SLOW_CONNECTION_MAX_AGE.toNanos();
@@ -74,7 +74,11 @@ public final class CallGate {
         }
     }
 
-    private void endCall() {
+    void beginCall() {
+        callCount.incrementAndGet();
+    }
+
+    void endCall() {
         if (isStopping) idleSinceNanos = System.nanoTime();
         callCount.decrementAndGet();
     }

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.fenceq.broker.access.AccessControl;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.runtime.RoleLoop;
+import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.gateway.Gateway;
@@ -140,8 +141,20 @@ public final class GatewayAccess {
         private void submitToGateway() {
             if (request == null) return;
             Gateway gateway = loop.getRole();
-            if (gateway == null) {
-                respond(Response.newBuilder().setProblem(STORE_NOT_REACHED).build());
+            // The token was checked with the headers, which can be much older than the body.
+            Problem problem = accessControl.findRevocation(principal);
+            if (gateway == null || problem != null) {
+                Problem refusal = problem == null ? STORE_NOT_REACHED : problem;
+                exchange.reportOutcome(refusal.getCode().name());
+                respond(Response.newBuilder().setProblem(refusal).build());
+            } else if (Permissions.isOperatorAction(request)) {
+                // The gateway writes the audit record, for which a stopping broker waits even if the client has left.
+                exchange.setOutcomeListener(null);
+                callGate.beginCall();
+                cancellation = gateway.submit(principal, request, result -> {
+                    respond(result);
+                    callGate.endCall();
+                });
             } else {
                 cancellation = gateway.submit(principal, request, this::respond);
             }

@@ -23,7 +23,8 @@ public final class UnknownFields {
         Problem problem = findAtTopLevel(request);
         if (problem != null || request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) return problem;
         // Reflection would cost as much as parsing these requests.
-        if (request.hasCompleteTask()) return findAtTopLevel(request.getCompleteTask());
+        if (request.hasCompleteTask() && !request.getCompleteTask().hasNextStep())
+            return findAtTopLevel(request.getCompleteTask());
         if (request.hasEnqueueTask()) return findInTask(request.getEnqueueTask());
         if (request.hasEnqueueTasks()) {
             problem = findAtTopLevel(request.getEnqueueTasks());

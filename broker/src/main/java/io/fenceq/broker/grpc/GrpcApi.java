@@ -22,25 +22,37 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves each unary method of the gRPC service as the {@link ApiOperation} that takes the method's argument type. */
 public final class GrpcApi {
+    private static final Map<String, ApiOperation> OPERATIONS_BY_PATH =
+            FenceqGrpc.getServiceDescriptor().getMethods().stream()
+                    .filter(method -> method.getType() == MethodDescriptor.MethodType.UNARY)
+                    .collect(Collectors.toUnmodifiableMap(
+                            method -> "/" + method.getFullMethodName(),
+                            method -> ApiOperation.findByArgumentType(
+                                    getArgumentPrototype(method).getDescriptorForType())));
+
     private GrpcApi() {}
 
     /** Returns the service of each method, by its path. */
     public static Map<String, Consumer<Exchange>> createServices(GatewayAccess gatewayAccess) {
         Map<String, Consumer<Exchange>> servicesByPath = new HashMap<>();
-        for (MethodDescriptor<?, ?> method : FenceqGrpc.getServiceDescriptor().getMethods()) {
-            if (method.getType() != MethodDescriptor.MethodType.UNARY) continue;
-            Message prototype = getArgumentPrototype(method);
-            ApiOperation operation = ApiOperation.findByArgumentType(prototype.getDescriptorForType());
+        OPERATIONS_BY_PATH.forEach((path, operation) -> {
+            Message prototype = operation.createArgumentBuilder().getDefaultInstanceForType();
             servicesByPath.put(
-                    "/" + method.getFullMethodName(),
+                    path,
                     exchange -> serveCall(
                             gatewayAccess, operation, prototype, GrpcResponses.requireGrpcExchange(exchange)));
-        }
+        });
         return servicesByPath;
+    }
+
+    public static @Nullable ApiOperation findOperation(String path) {
+        return OPERATIONS_BY_PATH.get(path);
     }
 
     static Message getArgumentPrototype(MethodDescriptor<?, ?> method) {

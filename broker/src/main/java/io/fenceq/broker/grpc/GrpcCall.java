@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The messages of one streaming gRPC call.
  *
  * <p>Input that the listener has not asked for gets no window update, which pauses the client. A client that stops
- * reading, or stops in the middle of a message, loses its connection. All methods run on the connection's event loop.
+ * reading, or stops in the middle of a message, loses its call. All methods run on the connection's event loop.
  */
 final class GrpcCall {
     /** The time that a client may make no progress in reading its output, or take to send one message. */
@@ -140,7 +140,7 @@ final class GrpcCall {
         discardInput();
         if (exchange.isEnded()) return;
         Future<?> timer =
-                exchange.getEventLoop().schedule(exchange.connection::abort, STALL_TIMEOUT.toNanos(), NANOSECONDS);
+                exchange.getEventLoop().schedule(exchange::abortStalledCall, STALL_TIMEOUT.toNanos(), NANOSECONDS);
         exchange.addEndListener(() -> timer.cancel(false));
     }
 
@@ -165,7 +165,7 @@ final class GrpcCall {
 
     private void checkStall() {
         stallTimer = null;
-        if (isStalled(exchange.connection.getNanos())) exchange.connection.abort();
+        if (isStalled(exchange.connection.getNanos())) exchange.abortStalledCall();
         else if (unsentBytes > 0 || isMessageIncomplete) scheduleStallCheck();
     }
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the parts of a gRPC response. A failed call ends with a status and the trailer {@link Problems#TRAILER}. */
 public final class GrpcResponses {
+    /** Clients accept 8 KiB of trailers, which hold a detail both percent-encoded and in Base64. */
+    private static final int MAX_DETAIL_BYTES = 1_500;
+
     private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
     private static final Set<String> ACCEPTED_TYPES = Set.of("application/grpc", "application/grpc+proto");
     private static final AsciiString STATUS_HEADER = AsciiString.cached("grpc-status");
@@ -47,7 +50,10 @@ public final class GrpcResponses {
                 : null;
     }
 
-    public static void sendProblem(Http2Exchange exchange, Problem problem) {
+    public static void sendProblem(Http2Exchange exchange, Problem fullProblem) {
+        Problem problem = fullProblem.toBuilder()
+                .setDetail(limitDetail(fullProblem.getDetail()))
+                .build();
         exchange.sendTrailers(createTrailers(exchange, GrpcProblems.convertProblem(problem))
                 .add(Problems.TRAILER.name(), Base64.getEncoder().encodeToString(problem.toByteArray())));
     }
@@ -81,14 +87,14 @@ public final class GrpcResponses {
         if (status.getDescription() != null) {
             trailers.add(
                     "grpc-message",
-                    MESSAGE_ESCAPER.escape(
-                            replaceUnpairedSurrogates(status.getDescription().strip())));
+                    MESSAGE_ESCAPER.escape(limitDetail(status.getDescription().strip())));
         }
         return trailers;
     }
 
-    /** A detail can quote a client's text that was truncated within a surrogate pair, which the escaper refuses. */
-    private static String replaceUnpairedSurrogates(String text) {
-        return new String(text.getBytes(UTF_8), UTF_8);
+    /** Also replaces unpaired surrogates, which a quotation of a client's text can have and the escaper refuses. */
+    private static String limitDetail(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return new String(bytes, 0, Math.min(bytes.length, MAX_DETAIL_BYTES), UTF_8);
     }
 }

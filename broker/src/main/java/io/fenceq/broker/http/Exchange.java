@@ -60,6 +60,8 @@ public abstract class Exchange {
 
     private final List<Runnable> endListeners = new ArrayList<>(4);
     private Consumer<Problem> problemSender = problem -> sendResponse(HttpProblems.renderProblem(problem));
+    private @Nullable Consumer<String> outcomeListener;
+    private String resource;
     private @Nullable Principal principal;
     private @Nullable RequestBody body;
     private CallerClass callerClass = CallerClass.UNAUTHENTICATED;
@@ -88,6 +90,7 @@ public abstract class Exchange {
         this.authority = authority == null ? "localhost" : authority.toString();
         int queryIndex = target.indexOf('?');
         path = queryIndex < 0 ? target : target.substring(0, queryIndex);
+        resource = path;
     }
 
     /** Returns each value of the request header {@code name}, which is in lower case. */
@@ -168,6 +171,27 @@ public abstract class Exchange {
         this.problemSender = problemSender;
     }
 
+    /** Returns what the request is about: its path, unless its service has found a name in the body. */
+    public final String getResource() {
+        return resource;
+    }
+
+    public final void setResource(String resource) {
+        this.resource = resource;
+    }
+
+    /** Sets the receiver of the next {@link #reportOutcome}, or removes it. */
+    public final void setOutcomeListener(@Nullable Consumer<String> listener) {
+        outcomeListener = listener;
+    }
+
+    /** Passes "OK" or an error code to the listener, at most once. {@link #sendProblem} calls it. */
+    public final void reportOutcome(String outcome) {
+        Consumer<String> listener = outcomeListener;
+        outcomeListener = null;
+        if (listener != null) listener.accept(outcome);
+    }
+
     /** For a streaming call. */
     public final void disableTimeout() {
         hasTimeout = false;
@@ -207,6 +231,7 @@ public abstract class Exchange {
     }
 
     public final void sendProblem(Problem problem) {
+        reportOutcome(problem.getCode().name());
         problemSender.accept(problem);
     }
 
@@ -255,6 +280,12 @@ public abstract class Exchange {
         if (isStarted) connection.countEndedExchange();
         endListeners.forEach(Runnable::run);
         endListeners.clear();
+    }
+
+    /** Closes the connection, unless the caller has no token: a proxy may send others' calls on the same connection. */
+    public final void abortStalledCall() {
+        if (callerClass == CallerClass.AUTHENTICATED) connection.abort();
+        else abort();
     }
 
     /** The connection keeps the exchange no longer. That is after its end if the client has not finished its request. */

@@ -12,6 +12,7 @@ import io.fenceq.broker.codec.JsonReader;
 import io.fenceq.protocol.v1.Request.OperationCase;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a method and path to an operation. A segment in braces sets the request field of that JSON name. */
 public record HttpRoute(HttpMethod method, List<String> segments, ApiOperation operation) {
@@ -47,6 +48,14 @@ public record HttpRoute(HttpMethod method, List<String> segments, ApiOperation o
 
     private static HttpRoute create(HttpMethod method, String path, OperationCase operationCase) {
         return new HttpRoute(method, Splitter.on('/').splitToList(path), ApiOperation.findByCase(operationCase));
+    }
+
+    public static @Nullable ApiOperation findOperation(HttpMethod method, List<String> pathSegments) {
+        return ALL.stream()
+                .filter(route -> route.method.equals(method) && route.matchesPath(pathSegments))
+                .map(HttpRoute::operation)
+                .findFirst()
+                .orElse(null);
     }
 
     boolean matchesPath(List<String> pathSegments) {

@@ -63,6 +63,14 @@ final class SqsCall {
         return Strings.nullToEmpty(exchange.findHeader("amz-sdk-invocation-id"));
     }
 
+    /** Makes the queue of an operator action's {@code input} the resource of its audit record. */
+    void recordResource(Object input) {
+        String queue = null;
+        if (input instanceof SqsModel.CreateQueueInput creation) queue = creation.queueName();
+        if (input instanceof SqsModel.QueueUrlInput action) queue = action.queueUrl();
+        if (queue != null) exchange.setResource(queue);
+    }
+
     long getElapsedMillis() {
         return (System.nanoTime() - startNanos) / 1_000_000;
     }

@@ -15,7 +15,12 @@ final class SqsModel {
     private SqsModel() {}
 
     /** The input of an action that takes only a queue. */
-    record QueueInput(@Nullable String queueUrl) {}
+    interface QueueUrlInput {
+        @Nullable
+        String queueUrl();
+    }
+
+    record QueueInput(@Nullable String queueUrl) implements QueueUrlInput {}
 
     record CreateQueueInput(
             @Nullable String queueName,
@@ -42,11 +47,11 @@ final class SqsModel {
             @Nullable String queueUrl, @Nullable List<String> attributeNames) {}
 
     record SetAttributesInput(
-            @Nullable String queueUrl, @Nullable Map<String, String> attributes) {}
+            @Nullable String queueUrl, @Nullable Map<String, String> attributes) implements QueueUrlInput {}
 
-    record TagInput(@Nullable String queueUrl, @Nullable Map<String, String> tags) {}
+    record TagInput(@Nullable String queueUrl, @Nullable Map<String, String> tags) implements QueueUrlInput {}
 
-    record UntagInput(@Nullable String queueUrl, @Nullable List<String> tagKeys) {}
+    record UntagInput(@Nullable String queueUrl, @Nullable List<String> tagKeys) implements QueueUrlInput {}
 
     /** An entry of a batch has an ID and no queue URL. The input of the single form of its action is the reverse. */
     interface Entry {

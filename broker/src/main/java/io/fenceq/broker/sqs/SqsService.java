@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the JSON protocol of Amazon SQS for FIFO queues, by translating each action into native requests. */
 public final class SqsService {
@@ -44,6 +45,8 @@ public final class SqsService {
             "StartMessageMoveTask",
             "CancelMessageMoveTask",
             "ListMessageMoveTasks");
+    private static final Pattern OPERATOR_TARGET =
+            Pattern.compile(Pattern.quote(TARGET_PREFIX) + "((Create|Delete|Purge|Tag|Untag)Queue|SetQueueAttributes)");
     private static final String QUERY_PROTOCOL_ERROR = "<ErrorResponse><Error><Type>Sender</Type><Code>"
             + SqsError.UNSUPPORTED_OPERATION.code + "</Code><Message>The header X-Amz-Target is missing. The SQS Query"
             + " protocol is not supported; use an AWS SDK that speaks the JSON protocol.</Message></Error></ErrorResponse>\n";
@@ -99,6 +102,12 @@ public final class SqsService {
                         || QUEUE_PATH.matcher(exchange.path).matches());
     }
 
+    /** Returns the request's X-Amz-Target if that action needs the permission "administer". */
+    public static @Nullable String findOperatorAction(Exchange exchange) {
+        String target = exchange.findHeader(TARGET_HEADER);
+        return target != null && OPERATOR_TARGET.matcher(target).matches() ? target : null;
+    }
+
     public void serveCall(Exchange exchange) {
         String target = exchange.findHeader(TARGET_HEADER);
         if (target == null) {
@@ -109,7 +118,7 @@ public final class SqsService {
         try {
             startAction(exchange, findAction(target));
         } catch (SqsException e) {
-            exchange.sendResponse(renderError(e));
+            exchange.sendResponse(renderFailure(exchange, e));
         }
     }
 
@@ -123,9 +132,11 @@ public final class SqsService {
                     if (signature != null) accessControl.setPrincipal(exchange, signature.verifyBody(body));
                     return action.runAction(new SqsCall(gatewayAccess, exchange), body);
                 })
-                .handle((output, failure) -> failure == null
-                        ? renderOutput(HttpResponseStatus.OK, output)
-                        : renderError(SqsException.unwrapFailure(failure)));
+                .handle((output, failure) -> {
+                    if (failure != null) return renderFailure(exchange, SqsException.unwrapFailure(failure));
+                    exchange.reportOutcome("OK");
+                    return renderOutput(HttpResponseStatus.OK, output);
+                });
         exchange.answerWhenComplete(response, exchange::sendResponse);
     }
 
@@ -148,8 +159,16 @@ public final class SqsService {
 
     private <I> void registerAction(
             String name, JavaType inputType, BiFunction<SqsCall, I, CompletableFuture<?>> action) {
-        actionsByTarget.put(
-                TARGET_PREFIX + name, (call, body) -> action.apply(call, SqsJson.readInput(body, inputType)));
+        actionsByTarget.put(TARGET_PREFIX + name, (call, body) -> {
+            I input = SqsJson.readInput(body, inputType);
+            call.recordResource(input);
+            return action.apply(call, input);
+        });
+    }
+
+    private static FullHttpResponse renderFailure(Exchange exchange, SqsException exception) {
+        exchange.reportOutcome(exception.error.code);
+        return renderError(exception);
     }
 
     private static FullHttpResponse renderError(SqsException exception) {

@@ -32,6 +32,7 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
     private final Message prototype;
     private boolean isInputEnded;
     private boolean isResponseRequested;
+    private boolean isForwarding;
 
     @SuppressWarnings("unchecked") // The arguments and results of a protobuf service are messages.
     ForwardedCall(Http2Exchange exchange, ManagedChannel channel, MethodDescriptor<?, ?> method) {
@@ -39,14 +40,15 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
         isSubscription = method.getType() == MethodDescriptor.MethodType.SERVER_STREAMING;
         source = new GrpcCall(exchange, UNLIMITED_BUDGET, UNLIMITED_BUDGET);
         target = channel.newCall(
-                (MethodDescriptor<Message, Message>) method, CallOptions.DEFAULT.withExecutor(exchange.getEventLoop()));
+                (MethodDescriptor<Message, Message>) method, CallOptions.DEFAULT.withExecutor(this::runCallback));
         prototype = GrpcApi.getArgumentPrototype(method);
     }
 
     void start() {
         exchange.addHeldBytes(TARGET_CALL_BYTES);
-        target.start(this, new Metadata());
         source.start(this);
+        if (exchange.isEnded()) return;
+        target.start(this, new Metadata());
         onProgress();
     }
 
@@ -56,11 +58,15 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
             isResponseRequested = true;
             target.request(1);
         }
+        if (isInputEnded || isForwarding) return;
+        isForwarding = true;
         try {
-            if (!isInputEnded) forwardInput();
+            forwardInput();
         } catch (ApiException e) {
             isInputEnded = true;
             source.sendProblem(e.getProblem());
+        } finally {
+            isForwarding = false;
         }
     }
 
@@ -88,6 +94,15 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
         source.sendStatus(status);
     }
 
+    /**
+     * No budget counts a response while it waits in the event loop's queue. Those of a subscription are tiny, and must
+     * wait there because the health service sends them under its lock.
+     */
+    private void runCallback(Runnable callback) {
+        if (!isSubscription && exchange.getEventLoop().inEventLoop()) callback.run();
+        else exchange.getEventLoop().execute(callback);
+    }
+
     private void forwardInput() {
         if (source.getBufferedBytes() > MAX_BUFFERED_BYTES) {
             throw new ApiException(Problems.create(
@@ -101,7 +116,7 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
             target.sendMessage(argument);
             // The health service keeps its argument until the call ends.
             exchange.addHeldBytes(argument.getSerializedSize());
-            if (exchange.isEnded()) return;
+            if (isInputEnded) return;
         }
         isInputEnded = source.isInputExhausted();
         if (!isInputEnded) return;

@@ -13,7 +13,8 @@ connection loses its oldest call. Static pages share one array, and concurrent `
 **Rejected.** Refusing new calls at the limit lets a flood of stalled calls fail every health probe and every new connection. Closing the largest
 connection at once would end the authenticated calls that a proxy sends on it. Comparing exact sizes lets a flood of empty connections evict each real
 one, so sizes are compared in units of 128 KiB.
-The first version still ran out of memory under a flood of reflection calls, whose responses waited uncounted in the event loop's queue.
+The first version still ran out of memory under a flood of reflection calls, whose responses waited uncounted in the event loop's queue. 200,000
+health calls at once also kept the threads from valid requests for over 10 s, so `ReadThrottle` limits the time that such connections get.
 
 **Cost.** A few atomic updates per unary call (not measured). An HTTP/1 request may have 128 header fields. Object sizes are estimates, and an
 authenticated connection's decoder can keep the rest of one read uncounted.

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientPort {
     private final EventLoop acceptorLoop = EventLoops.createEventLoop("fenceq-acceptor");
     private final ChannelGroup connections = new DefaultChannelGroup(acceptorLoop, /* stayClosed= */ true);
+    private final Map<EventLoop, ReadThrottle.Schedule> schedulesByEventLoop = new ConcurrentHashMap<>();
     private final @Nullable ClientTls tls;
     private final MemoryBudget inputBudget;
     private final Map<CallerClass, ConnectionBudget> connectionBudgets;
@@ -123,6 +125,8 @@ public final class ClientPort {
             channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()), new EmptyFlushFilter());
         var connection = new ClientConnection(channel, tls != null, inputBudget, connectionBudgets);
         channel.pipeline().addLast(new ProtocolDetector(connection, service), FailureHandler.INSTANCE);
-        channel.pipeline().addFirst(new InputMeter(connection));
+        var schedule =
+                schedulesByEventLoop.computeIfAbsent(channel.eventLoop(), eventLoop -> new ReadThrottle.Schedule());
+        channel.pipeline().addFirst(new InputMeter(connection), new ReadThrottle(connection, schedule));
     }
 }

@@ -94,12 +94,9 @@ final class ForwardedCall extends ClientCall.Listener<Message> implements GrpcCa
         source.sendStatus(status);
     }
 
-    /**
-     * No budget counts a response while it waits in the event loop's queue. Those of a subscription are tiny, and must
-     * wait there because the health service sends them under its lock.
-     */
+    /** No budget would count a response or an ended call while it waits in the event loop's queue. */
     private void runCallback(Runnable callback) {
-        if (!isSubscription && exchange.getEventLoop().inEventLoop()) callback.run();
+        if (exchange.getEventLoop().inEventLoop()) callback.run();
         else exchange.getEventLoop().execute(callback);
     }
 

@@ -98,12 +98,11 @@ public final class GrpcMetaServices implements AutoCloseable {
         var unused = readiness
                 .get()
                 .completeOnTimeout(false, POLL_TIMEOUT_MILLIS, MILLISECONDS)
-                .thenAcceptAsync(
-                        isReady -> {
-                            setStatus(isReady);
-                            var unusedPoll = executor.schedule(this::pollReadiness, POLL_INTERVAL_MILLIS, MILLISECONDS);
-                        },
-                        executor);
+                // On an event loop, a watcher could be evicted while the health service iterates over them.
+                .thenAcceptAsync(isReady -> {
+                    setStatus(isReady);
+                    var unusedPoll = executor.schedule(this::pollReadiness, POLL_INTERVAL_MILLIS, MILLISECONDS);
+                });
     }
 
     private void setStatus(boolean isReady) {

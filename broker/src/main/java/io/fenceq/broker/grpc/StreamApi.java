@@ -11,6 +11,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class StreamApi {
     public static final String PATH = "/" + FenceqGrpc.getOpenStreamMethod().getFullMethodName();
 
+    /** An estimate for the state of a stream here and in its gateway. */
+    private static final int STREAM_BYTES = 4 << 10;
+
     private final Set<GrpcStream> streams = ConcurrentHashMap.newKeySet();
     private final GatewayAccess gatewayAccess;
     private final MemoryBudget outputBudget;
@@ -26,6 +29,7 @@ public final class StreamApi {
         var stream = new GrpcStream(exchange, call, gatewayAccess);
         streams.add(stream);
         exchange.addEndListener(() -> streams.remove(stream));
+        exchange.addHeldBytes(STREAM_BYTES);
         exchange.disableTimeout();
         stream.start();
     }

@@ -33,6 +33,7 @@ public final class ClientConnection {
 
     private final Map<CallerClass, ConnectionBudget.Account> accounts = new EnumMap<>(CallerClass.class);
     private final long connectedNanos;
+    private long callCount;
     private int openExchangeCount;
     private long exchangeBytes;
 
@@ -59,6 +60,16 @@ public final class ClientConnection {
         channel.closeFuture().addListener(closed -> releaseAll());
     }
 
+    /** Returns the number of exchanges that have started. */
+    public long getCallCount() {
+        return callCount;
+    }
+
+    /** Returns whether any exchange has been authenticated. */
+    public boolean isAuthenticated() {
+        return overheadClass == CallerClass.AUTHENTICATED;
+    }
+
     public long getAgeNanos() {
         return getNanos() - connectedNanos;
     }
@@ -75,7 +86,7 @@ public final class ClientConnection {
 
     /** A decoder has emitted a part of a request. It may keep the rest of the read, so without a token that stays charged. */
     public void markInputDecoded() {
-        if (overheadClass == CallerClass.AUTHENTICATED) undecodedBytes = 0;
+        if (isAuthenticated()) undecodedBytes = 0;
     }
 
     /** Counts decoded requests that wait for an earlier response. A negative {@code delta} releases bytes. */
@@ -97,7 +108,7 @@ public final class ClientConnection {
     }
 
     void markAuthenticated() {
-        if (overheadClass == CallerClass.AUTHENTICATED) return;
+        if (isAuthenticated()) return;
         setOverheadBytes(0);
         overheadClass = CallerClass.AUTHENTICATED;
         markInputDecoded();
@@ -115,6 +126,7 @@ public final class ClientConnection {
 
     void addExchange(Exchange exchange) {
         exchanges.add(exchange);
+        callCount++;
         openExchangeCount++;
     }
 

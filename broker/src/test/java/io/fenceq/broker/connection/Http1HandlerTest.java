@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.broker.config.ClientLimits;
+import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class Http1HandlerTest {
     private final TestConnection connection = new TestConnection();
+
+    @Test
+    void pausesUnauthenticatedConnectionForAsLongAsItsCallsTook() {
+        connection.publicServicesByPath.put("/page", exchange -> {
+            connection.channel.advanceTimeBy(1, TimeUnit.SECONDS);
+            exchange.sendResponse(HttpResponses.createTextResponse("ok"));
+        });
+        int callCount = ReadThrottle.MAX_UNTHROTTLED_CALLS_PER_READ + 1;
+        connection.sendText("GET /page HTTP/1.1\r\n\r\n".repeat(callCount));
+        assertTrue(connection.readOutput().isReadable());
+        connection.advanceTime(Duration.ofSeconds(callCount - 1));
+        assertFalse(connection.channel.config().isAutoRead());
+        connection.advanceTime(Duration.ofSeconds(1));
+        assertTrue(connection.channel.config().isAutoRead());
+    }
 
     @Test
     void collectsBodyThatArrivesByteByByte() {

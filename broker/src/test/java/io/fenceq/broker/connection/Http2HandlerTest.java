@@ -196,6 +196,7 @@ class Http2HandlerTest {
             connection.advanceTime(Duration.ofSeconds(timeoutSeconds - 1));
             assertFalse(connection.exchanges.get(0).isEnded());
             connection.advanceTime(Duration.ofSeconds(1));
+            connection.channel.runPendingTasks();
             assertTrue(connection.exchanges.get(0).isEnded());
         } finally {
             executor.shutdownNow();

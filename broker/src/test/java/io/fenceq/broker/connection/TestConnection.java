@@ -41,6 +41,7 @@ final class TestConnection {
         channel.pipeline()
                 .addLast(
                         new InputMeter(connection),
+                        new ReadThrottle(connection, new ReadThrottle.Schedule()),
                         new ProtocolDetector(connection, this::serveExchange),
                         FailureHandler.INSTANCE);
     }

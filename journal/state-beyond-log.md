@@ -11,7 +11,7 @@ Two attempts failed:
 
 - Calling every state ahead of its log suspect. The simulation then lost a majority to one lost disk and one plain crash, because a leader applies entries before its own fsync.
   The position now includes how far the log was fsynced, and a restored checkpoint is recorded in the vote file.
-- Comparing terms alone. A recovery reused a term that only the lost replicas had seen. It now continues at the next multiple of 1,000,000,000.
+- Comparing terms alone. A recovery reused a term that only the lost replicas had seen. It now continues at a [term from the clock](lost-disk-returns.md).
 
 **Cost.** One more metadata key, which 0.4.0 ignores. Terms are large after a recovery.
 

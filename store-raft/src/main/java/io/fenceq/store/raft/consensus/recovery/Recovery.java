@@ -2,6 +2,7 @@ package io.fenceq.store.raft.consensus.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
@@ -10,11 +11,11 @@ import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public final class Recovery {
     private static final int WITNESS_TIMEOUT_TICKS = 2_000 / Ticks.TICK_MILLIS;
 
     private static final int WAIT_LOG_INTERVAL_TICKS = 10_000 / Ticks.TICK_MILLIS;
+
+    /** A membership version holds a term in 31 bits, so a wrong clock must not use them up. */
+    private static final long MAX_CLOCK_TERM = 2_000_000_000;
 
     private final int group;
     private final String nodeName;
@@ -188,12 +192,18 @@ public final class Recovery {
     /** Returns whether the group has continued after a loss without this disk, whose entries it may have replaced. */
     private boolean predatesRecovery() {
         GroupStatus.Builder own = storage.createStatus();
-        long generation = Survey.getGeneration(Collections.max(
-                List.of(own.getDurableProgress(), own.getLastEntry(), own.getStateEntry()), Positions.ORDER));
-        return streamIntactMembers().anyMatch(status -> Survey.getGeneration(status.getLastEntry()) > generation);
+        long ownTerm = Longs.max(
+                own.getDurableProgress().getTerm(),
+                own.getLastEntry().getTerm(),
+                own.getStateEntry().getTerm());
+        return streamIntactMembers()
+                .anyMatch(status -> ownTerm < status.getRecoveryTerm()
+                        && status.getRecoveryTerm() < status.getLastEntry().getTerm());
     }
 
     private void adoptPeerState(VoteState votes) throws IOException {
+        votes.raiseRecoveryTerm(
+                streamIntactMembers().mapToLong(GroupStatus::getRecoveryTerm).reduce(0, Math::max));
         for (GroupStatus status : poller.getStatuses().values()) {
             // Every replica can become the leader, also one that missed the survey in which all were copies.
             votes.raiseMinEpoch(status.getMinEpoch());
@@ -282,7 +292,7 @@ public final class Recovery {
 
     /** Without intact members, a survey can rest on an outdated configuration that lacks the peer with the longest log. */
     private boolean mayMissLongerLog(Survey survey) {
-        if (!survey.isMajorityLost() && !survey.isEveryReplicaACopy()) return false;
+        if (!survey.mayHaveLostWrites()) return false;
         // Members that this replica does not know need time to connect to it.
         if (isOnlyMember(survey.members()) && tickCount < WITNESS_TIMEOUT_TICKS) return true;
         return lastEntryByPeer.entrySet().stream()
@@ -340,10 +350,24 @@ public final class Recovery {
                     group,
                     Positions.format(survey.voteFloor()));
         }
-        votes.abstainThroughTerm(survey.maxTerm());
+        if (survey.mayHaveLostWrites()) {
+            votes.abstainThroughTerm(Math.max(survey.maxTerm(), deriveTermFromClock()));
+            votes.raiseRecoveryTerm(votes.getTerm());
+        } else {
+            votes.abstainThroughTerm(survey.maxTerm());
+        }
         if (survey.isEveryReplicaACopy()) votes.markAsSurveyedCopy();
         voteFloor = survey.voteFloor();
         surveyedMembers = survey.members();
+    }
+
+    /**
+     * Exceeds the terms that only lost disks have seen, since a group holds fewer than one election per second. A term and an
+     * index then still identify one entry.
+     */
+    private long deriveTermFromClock() {
+        long epochMillis = LeaseRecord.deriveEpochFromClock(wallClockMillis.getAsLong());
+        return Math.min(TimeUnit.MILLISECONDS.toSeconds(epochMillis), MAX_CLOCK_TERM);
     }
 
     private void admitReplica() {

@@ -30,14 +30,8 @@ record Survey(
         boolean isEveryReplicaACopy,
         long minEpoch,
         List<String> members) {
-    /**
-     * A group that continues after a possible loss starts a new generation of terms. A term and an index then still identify
-     * one entry, although the lost replicas can have used further terms.
-     */
-    private static final long TERMS_PER_GENERATION = 1_000_000_000;
-
-    static long getGeneration(Position position) {
-        return position.getTerm() / TERMS_PER_GENERATION;
+    boolean mayHaveLostWrites() {
+        return isMajorityLost || isEveryReplicaACopy;
     }
 
     /**
@@ -94,9 +88,7 @@ record Survey(
         boolean hasHistory = newest.getLastEntry().getIndex() > 0
                 || statusByNode.values().stream().anyMatch(GroupStatus::getKnowsOfEntries);
         boolean isMajorityLost = hasHistory && !isEveryReplicaACopy && hasLostQuorum;
-        if (isMajorityLost || isEveryReplicaACopy) {
-            maxTerm = Math.max(maxTerm, (getGeneration(newest.getLastEntry()) + 1) * TERMS_PER_GENERATION);
-        }
+
         return new Survey(
                 maxTerm, newest.getLastEntry(), isMajorityLost, isEveryReplicaACopy, minEpoch, newest.getMembersList());
     }

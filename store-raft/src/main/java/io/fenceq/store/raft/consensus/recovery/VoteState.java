@@ -71,6 +71,10 @@ public final class VoteState {
         if (index != vote.getCheckpointIndex()) updateVote(builder -> builder.setCheckpointIndex(index));
     }
 
+    void raiseRecoveryTerm(long term) throws IOException {
+        if (term > vote.getRecoveryTerm()) updateVote(builder -> builder.setRecoveryTerm(term));
+    }
+
     Position getLostProgress() {
         return vote.getLostProgress();
     }
@@ -141,6 +145,7 @@ public final class VoteState {
                 .setIsSurveyedCopy(vote.getIsSurveyedCopy())
                 .setProposedMinEpoch(vote.getProposedMinEpoch())
                 .setMinEpoch(getMinEpoch())
+                .setRecoveryTerm(vote.getRecoveryTerm())
                 .setKnowsOfEntries(vote.getKnowsOfEntries() || lastEntry.getIndex() > 0)
                 .setDurableProgress(getDurableProgress(lastEntry))
                 .setLastEntry(lastEntry);

@@ -108,6 +108,33 @@ final class RecoverySimulationTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void usesNewTermsOf31BitsAfterEachStartFromCopies(boolean isBackupReused) {
+        runSeeds(THREE_NAMES, () -> {
+            for (int count = 0; count < 4; count++) {
+                if (count == 0 || !isBackupReused) {
+                    for (String name : THREE_NAMES)
+                        backupsByName.put(name, simulation.disksByName.get(name).createCopy());
+                }
+                simulation.clock.runFor(10_000);
+                long lostTerm = Collections.max(simulation.leaderByTerm.keySet());
+                for (String name : THREE_NAMES)
+                    replaceDisk(name, backupsByName.get(name).createCopy());
+                simulation
+                        .committedEntries
+                        .subList(1, simulation.committedEntries.size())
+                        .clear();
+                simulation.leaderByTerm.clear();
+                assertRecovers();
+
+                for (long term : simulation.leaderByTerm.keySet()) {
+                    assertTrue(term > lostTerm && term <= Integer.MAX_VALUE, "term=" + term + ", lostTerm=" + lostTerm);
+                }
+            }
+        });
+    }
+
     /** Each further minimum epoch would make the leader fence every shard and write its marker again. */
     @ParameterizedTest
     @ValueSource(ints = {0, 5})

@@ -78,7 +78,7 @@ public final class RowKeys {
     public static final byte RECORD_SUFFIX = 1;
 
     private static final int DIGEST_BYTES = 16;
-    private static final int MAX_NAME_BYTES = 200;
+    public static final int MAX_NAME_BYTES = 200;
 
     // Reused for every digest: Guava's hash function would clone one each time.
     private final ContentDigest contentDigest = new ContentDigest();

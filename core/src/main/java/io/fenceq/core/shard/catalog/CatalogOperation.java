@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.FinishDeletion;
@@ -31,15 +30,17 @@ import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
-import io.fenceq.store.ReadResult;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads or changes the catalog. The answer is the queue's resulting descriptor, or none if there is no such queue. */
 public final class CatalogOperation extends RequestOperation {
     static final ByteString CATALOG_KEY = ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG));
+    private static final NamePage.Table<QueueDescriptor> QUEUES =
+            new NamePage.Table<>(RowKeys.QUEUE_NAME, QueueDescriptor.parser(), QueueDescriptor::getName);
 
     private @Nullable ChangeRow change;
+    private @Nullable NamePage<QueueDescriptor> page;
     private boolean isLazyCreation;
 
     public CatalogOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
@@ -231,13 +232,12 @@ public final class CatalogOperation extends RequestOperation {
     }
 
     private void listQueues(ListQueuesRequest listing) {
-        ReadResult.Rows page =
-                requireNames(RowKeys.QUEUE_NAME, listing.getPrefix(), listing.getPageToken(), listing.getPageSize());
-        if (page == null) return;
-        ShardResponse.Builder response = ShardResponse.newBuilder().setHasMore(page.hasMore());
-        for (ReadResult.Row row : page.rows())
-            response.addQueues(RowValues.parseValue(QueueDescriptor.parser(), row.value()));
-        replyAfterCommit(response);
+        if (page == null)
+            page = new NamePage<>(QUEUES, listing.getPrefix(), listing.getPageToken(), listing.getPageSize());
+        if (!page.requireRows(this)) return;
+        replyAfterCommit(ShardResponse.newBuilder()
+                .addAllQueues(page.getValues())
+                .setHasMore(!page.getNextPageToken().isEmpty()));
     }
 
     private static QueueDescriptor.Builder createNextVersion(QueueDescriptor queue) {

@@ -3,7 +3,6 @@ package io.fenceq.core.shard.catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.RateLimitRecord;
 import io.fenceq.core.proto.ShardRequest;
@@ -23,13 +22,17 @@ import io.fenceq.protocol.v1.RateLimit;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SetRateLimitRequest;
-import io.fenceq.store.ReadResult;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads or changes the catalog's shared rate limits. */
 public final class RateLimitOperation extends RequestOperation {
+    private static final NamePage.Table<RateLimitRecord> RATE_LIMITS =
+            new NamePage.Table<>(RowKeys.RATE_LIMIT_NAME, RateLimitRecord.parser(), RateLimitRecord::getName);
+
+    private @Nullable NamePage<RateLimitRecord> page;
+
     public RateLimitOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         super(shard, request, responder);
     }
@@ -103,15 +106,11 @@ public final class RateLimitOperation extends RequestOperation {
     }
 
     private void listRateLimits(ListRateLimitsRequest listing) {
-        ReadResult.Rows page = requireNames(
-                RowKeys.RATE_LIMIT_NAME, listing.getPrefix(), listing.getPageToken(), listing.getPageSize());
-        if (page == null) return;
-        ListRateLimitsResponse.Builder result = ListRateLimitsResponse.newBuilder();
-        for (ReadResult.Row row : page.rows()) {
-            RateLimitRecord limit = RowValues.parseValue(RateLimitRecord.parser(), row.value());
-            if (limit.getName().startsWith(listing.getPrefix())) result.addRateLimits(describeRateLimit(limit));
-            if (page.hasMore()) result.setNextPageToken(limit.getName());
-        }
+        if (page == null)
+            page = new NamePage<>(RATE_LIMITS, listing.getPrefix(), listing.getPageToken(), listing.getPageSize());
+        if (!page.requireRows(this)) return;
+        var result = ListRateLimitsResponse.newBuilder().setNextPageToken(page.getNextPageToken());
+        for (RateLimitRecord limit : page.getValues()) result.addRateLimits(describeRateLimit(limit));
         replyAfterCommit(Response.newBuilder().setListRateLimits(result));
     }
 

@@ -1,0 +1,94 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import static io.fenceq.simulation.Scenario.QUEUE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import org.junit.jupiter.api.Test;
+
+/** A poll returns nothing only if no task was ready. */
+class EmptyPollScenarioTest {
+    private static final int SHARD_COUNT = 8;
+
+    private final Scenario scenario = new Scenario(SHARD_COUNT);
+    private final SimulatedBroker operator = scenario.getOwner();
+    private final SimulatedBroker consumer = scenario.getOtherBroker();
+    private int nextShard;
+
+    @Test
+    void findsTheTaskOfAQueueThatWasCreatedAgainAtAnotherOwner() {
+        for (int round = 0; round < 4; round++) {
+            deleteQueue();
+            createQueueAt(round % 2 == 0 ? consumer : operator);
+            scenario.enqueueTask("a", "task-" + round);
+            Response response = scenario.call(consumer, Scenario.createPoll());
+            assertEquals(1, response.getLeaseTasks().getTasksCount(), "round=" + round);
+            scenario.call(consumer, Scenario.createCompletion(response.getLeaseTasks().getTasks(0)));
+            scenario.scheduler.runFor(11 * SECOND); // The pool closes, and the route stays cached.
+        }
+    }
+
+    @Test
+    void refusesAPollOfAQueueThatAnotherBrokerHasDeleted() {
+        assertTrue(scenario.call(consumer, Scenario.createPoll()).hasLeaseTasks());
+        deleteQueue();
+        assertEquals(ErrorCode.QUEUE_NOT_FOUND, scenario.call(consumer, Scenario.createPoll()).getProblem().getCode());
+    }
+
+    @Test
+    void servesAWaitingPollThatHasMissedTheReportOfADeletion() {
+        deleteQueue();
+        createQueueAt(operator);
+        Request.Builder request = Scenario.createPoll();
+        request.getLeaseTasksBuilder().setWaitMillis(10_000);
+        var poll = scenario.submit(consumer, request);
+        scenario.scheduler.runFor(2 * SECOND);
+        var network = scenario.cluster.getNetwork();
+        network.block(operator.getNode().getName(), consumer.getNode().getName());
+        deleteQueue();
+        for (int index = 0; index < 100; index++) network.resetRandomConnection();
+        network.unblock(operator.getNode().getName(), consumer.getNode().getName());
+        createQueueAt(consumer);
+        scenario.enqueueTask("a", "task");
+        assertTrue(scenario.scheduler.runUntil(poll::isDone, 2 * SECOND));
+        assertEquals(1, poll.join().getLeaseTasks().getTasksCount());
+    }
+
+    @Test
+    void awaitsAShardThatIsChangingItsOwner() {
+        deleteQueue();
+        createQueueAt(operator);
+        scenario.call(consumer, Scenario.createEnqueue("a", "task"));
+        operator.getNode().kill();
+        assertEquals(1, scenario.call(consumer, Scenario.createPoll()).getLeaseTasks().getTasksCount());
+    }
+
+    @Test
+    void refusesAPollWhileItsShardHasNoOwner() {
+        scenario.call(consumer, Scenario.createPoll());
+        scenario.holdWritesOf(consumer);
+        operator.getNode().kill();
+        assertEquals(ErrorCode.UNAVAILABLE, scenario.call(consumer, Scenario.createPoll()).getProblem().getCode());
+    }
+
+    /** Groups take consecutive shards, so other queues fill those before the next one of {@code owner}. */
+    private void createQueueAt(SimulatedBroker owner) {
+        while (!scenario.store.getState().getLease(nextShard++ % SHARD_COUNT).ownerName().equals(owner.getNode().getName())) {
+            Request.Builder request = Request.newBuilder();
+            request.getCreateQueueBuilder().setQueue("other-" + nextShard).setOrderingGroup("other-" + nextShard);
+            assertTrue(scenario.call(operator, request).hasCreateQueue());
+        }
+        scenario.createQueue(operator, 1);
+    }
+
+    private void deleteQueue() {
+        Request.Builder request = Request.newBuilder();
+        request.getDeleteQueueBuilder().setQueue(QUEUE);
+        assertTrue(scenario.call(operator, request).hasDeleteQueue());
+    }
+}

@@ -1,14 +1,17 @@
 package io.fenceq.simulation;
 
-import static io.fenceq.simulation.runtime.Scheduler.SECOND;
-import io.fenceq.simulation.cluster.SimulatedBroker;
 import static io.fenceq.simulation.Scenario.QUEUE;
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.store.ReadOperation;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A poll returns nothing only if no task was ready. */
@@ -28,16 +31,19 @@ class EmptyPollScenarioTest {
             scenario.enqueueTask("a", "task-" + round);
             Response response = scenario.call(consumer, Scenario.createPoll());
             assertEquals(1, response.getLeaseTasks().getTasksCount(), "round=" + round);
-            scenario.call(consumer, Scenario.createCompletion(response.getLeaseTasks().getTasks(0)));
+            scenario.call(
+                    consumer, Scenario.createCompletion(response.getLeaseTasks().getTasks(0)));
             scenario.scheduler.runFor(11 * SECOND); // The pool closes, and the route stays cached.
         }
     }
 
     @Test
     void refusesAPollOfAQueueThatAnotherBrokerHasDeleted() {
-        assertTrue(scenario.call(consumer, Scenario.createPoll()).hasLeaseTasks());
+        cacheRouteAtAllGateways(consumer);
         deleteQueue();
-        assertEquals(ErrorCode.QUEUE_NOT_FOUND, scenario.call(consumer, Scenario.createPoll()).getProblem().getCode());
+        assertEquals(
+                ErrorCode.QUEUE_NOT_FOUND,
+                scenario.call(consumer, Scenario.createPoll()).getProblem().getCode());
     }
 
     @Test
@@ -62,23 +68,53 @@ class EmptyPollScenarioTest {
     @Test
     void awaitsAShardThatIsChangingItsOwner() {
         deleteQueue();
-        createQueueAt(operator);
-        scenario.call(consumer, Scenario.createEnqueue("a", "task"));
-        operator.getNode().kill();
-        assertEquals(1, scenario.call(consumer, Scenario.createPoll()).getLeaseTasks().getTasksCount());
+        createQueueAt(consumer);
+        cacheRouteAtAllGateways(operator);
+        scenario.enqueueTask("a", "task");
+        consumer.getNode().kill();
+        assertEquals(
+                1,
+                scenario.call(operator, Scenario.createPoll()).getLeaseTasks().getTasksCount());
     }
 
     @Test
-    void refusesAPollWhileItsShardHasNoOwner() {
-        scenario.call(consumer, Scenario.createPoll());
-        scenario.holdWritesOf(consumer);
-        operator.getNode().kill();
-        assertEquals(ErrorCode.UNAVAILABLE, scenario.call(consumer, Scenario.createPoll()).getProblem().getCode());
+    void awaitsAShardThatLosesItsOwnerBetweenProbeAndPull() {
+        deleteQueue();
+        createQueueAt(consumer);
+        scenario.enqueueTask("a", "task");
+        var hasPull = new AtomicBoolean();
+        scenario.cluster.getNetwork().setFrameObserver((from, to, frame) -> {
+            if (frame instanceof GatewayFrame gatewayFrame && gatewayFrame.getPullsCount() > 0) hasPull.set(true);
+        });
+        var poll = scenario.submit(operator, Scenario.createPoll());
+        scenario.runUntil(hasPull::get);
+        consumer.getNode().kill();
+        assertEquals(1, scenario.await(poll).getLeaseTasks().getTasksCount());
+    }
+
+    @Test
+    void refusesAPollWhileItsShardIsNotOpen() {
+        cacheRouteAtAllGateways(operator);
+        scenario.holdReadResults(ReadOperation.class, Integer.MAX_VALUE);
+        consumer.getNode().kill();
+        assertEquals(
+                ErrorCode.UNAVAILABLE,
+                scenario.call(operator, Scenario.createPoll()).getProblem().getCode());
+    }
+
+    /** Each call goes to a gateway that the seed selects. */
+    private void cacheRouteAtAllGateways(SimulatedBroker broker) {
+        for (int index = 0; index < 20; index++)
+            assertTrue(scenario.call(broker, Scenario.createPoll()).hasLeaseTasks());
     }
 
     /** Groups take consecutive shards, so other queues fill those before the next one of {@code owner}. */
     private void createQueueAt(SimulatedBroker owner) {
-        while (!scenario.store.getState().getLease(nextShard++ % SHARD_COUNT).ownerName().equals(owner.getNode().getName())) {
+        while (!scenario.store
+                .getState()
+                .getLease(nextShard++ % SHARD_COUNT)
+                .ownerName()
+                .equals(owner.getNode().getName())) {
             Request.Builder request = Request.newBuilder();
             request.getCreateQueueBuilder().setQueue("other-" + nextShard).setOrderingGroup("other-" + nextShard);
             assertTrue(scenario.call(operator, request).hasCreateQueue());

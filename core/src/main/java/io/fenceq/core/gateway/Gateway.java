@@ -163,7 +163,8 @@ public final class Gateway implements Role {
             queueShares.remove(request);
             callback.accept(pools.outputThrottle.limitResponse(response));
         };
-        if (request.hasLeaseTasks()) return polls.leaseTasks(principal, request.getLeaseTasks(), admittedCallback);
+        if (request.hasLeaseTasks())
+            return polls.leaseTasks(principal, request.getLeaseTasks(), request.getExpectedQueueId(), admittedCallback);
         var call = new Call(context, principal, nextCallId, admittedCallback);
         nextCallId += Math.max(1, Enqueues.countTasks(request));
         call.caller = caller;

@@ -109,7 +109,9 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());
             subscriber.subscription.answerProbe(subscriber);
-            append().addAnsweredProbeIds(probe.getProbeId());
+            OwnerFrame.Builder answer = append().addAnsweredProbeIds(probe.getProbeId());
+            if (!probe.getShardsList().stream().allMatch(owner::isShardOpen))
+                answer.addIncompleteProbeIds(probe.getProbeId());
         }
         for (long poolId : frame.getClosedPoolIdsList()) {
             owner.dispatcher.unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));

@@ -135,6 +135,11 @@ public final class Owner {
         }
     }
 
+    boolean isShardOpen(int id) {
+        AssignedShard shard = shardsById.get(id);
+        return shard != null && shard.isOpen();
+    }
+
     void addConnection(GatewayConnection connection) {
         long gatewayId = connection.getGatewayId();
         GatewayConnection previous = connectionsByGatewayId.get(gatewayId);

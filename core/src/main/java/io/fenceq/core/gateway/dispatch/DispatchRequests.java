@@ -9,7 +9,7 @@ import java.util.Map;
 /** The pulls and probes that await an answer on one link. */
 final class DispatchRequests implements OwnerLink.Attachment {
     final Long2ObjectMap<OutstandingPull> pullsById = new Long2ObjectLinkedOpenHashMap<>();
-    final Map<Long, PollSession> pollsByProbeId = new LinkedHashMap<>();
+    final Map<Long, PollProbes> pollsByProbeId = new LinkedHashMap<>();
 
     static DispatchRequests of(OwnerLink link) {
         return (DispatchRequests) link.attachment;

@@ -4,9 +4,8 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.gateway.routing.OwnerLink;
+import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.proto.HandOut;
-import io.fenceq.core.proto.Probe;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.protocol.IdempotencyKeys;
@@ -14,11 +13,11 @@ import io.fenceq.protocol.v1.LeaseNotice;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One LeaseTasks request. Before it returns nothing, it asks the owners whether they have tasks, so that it finds every
@@ -41,6 +40,7 @@ final class PollSession extends Session {
 
     private record AttemptId(int shard, long taskId, int attempt) {}
 
+    final PollProbes probes;
     private final Polls polls;
     // Not the request: a finished poll can be remembered for minutes, and its queue names can take 255 kB.
     private final String workerId;
@@ -59,16 +59,21 @@ final class PollSession extends Session {
 
     private int remainingTasks;
     private long remainingBytes = MAX_RESPONSE_BYTES;
-    private int pendingProbeCount;
     private int productivePullCount;
     private boolean hasSentProbes;
     private boolean hasRecalledPull;
     private boolean mayHaveLostHandOut;
     private boolean isFinished;
 
-    PollSession(Polls polls, LeaseTasksRequest request, Consumer<PollSession> onFinished) {
+    PollSession(
+            Polls polls,
+            LeaseTasksRequest request,
+            @Nullable List<QueueRoute> routes,
+            long expectedQueueId,
+            Consumer<PollSession> onFinished) {
         super(polls.pools.context.createRandomId(), polls.pools.registry.joinPool(request.getQueuesList()));
         this.polls = polls;
+        probes = new PollProbes(polls.pools, pool, routes, expectedQueueId);
         workerId = request.getWorkerId();
         leaseMillis = request.getLeaseMillis();
         mayWait = request.getWaitMillis() > 0;
@@ -80,21 +85,15 @@ final class PollSession extends Session {
         remainingTasks = request.hasMaxTasks() ? request.getMaxTasks() : 1;
     }
 
-    void start(Collection<OwnerLink> owners) {
-        owners.forEach(pool.subscriptions::subscribe);
-        if (!mayWait || owners.size() <= MAX_EAGER_PROBES) sendProbes(owners);
+    void start() {
+        if (!mayWait || probes.subscribeAtOwners() <= MAX_EAGER_PROBES) sendProbes();
         polls.pools.addSession(this);
         offerCredits();
     }
 
-    private void sendProbes(Collection<OwnerLink> owners) {
+    private void sendProbes() {
         hasSentProbes = true;
-        for (OwnerLink link : owners) {
-            long probeId = polls.pools.createId();
-            DispatchRequests.of(link).pollsByProbeId.put(probeId, this);
-            link.append().addProbes(Probe.newBuilder().setProbeId(probeId).setPoolId(pool.id));
-            pendingProbeCount++;
-        }
+        probes.sendProbes();
     }
 
     /** Returns the leased tasks, and forgets their payloads. Call it once. */
@@ -110,10 +109,6 @@ final class PollSession extends Session {
         return mayHaveLostHandOut || !pulls.isEmpty();
     }
 
-    void onProbeAnswered() {
-        if (--pendingProbeCount == 0) polls.pools.markChanged(pool);
-    }
-
     /** Ends the wait early. The poll still returns what it is being handed. */
     void stopWaiting() {
         waitDeadlineNanos = Math.min(waitDeadlineNanos, getNanos());
@@ -125,10 +120,16 @@ final class PollSession extends Session {
         if (isFinished) return;
         long nowNanos = getNanos();
         if (!hasSentProbes && nowNanos >= waitDeadlineNanos && tasks.isEmpty()) {
-            sendProbes(pool.subscriptions.getLinks());
+            sendProbes();
         }
-        boolean hasVisitedOwners = pendingProbeCount == 0 && !pool.hasAnnouncedTasks();
-        boolean isDone = nowNanos >= probeDeadlineNanos || (nowNanos >= waitDeadlineNanos && hasVisitedOwners);
+        boolean hasVisitedOwners = nowNanos >= waitDeadlineNanos
+                && !pool.hasAnnouncedTasks()
+                && (tasks.isEmpty() ? pulls.isEmpty() && probes.checkComplete() : probes.areAnswered());
+        // A poll that would fail waits as long as any other request.
+        boolean isDone = hasVisitedOwners
+                || nowNanos
+                        >= probeDeadlineNanos
+                                + (tasks.isEmpty() && probes.findProblem() != null ? PULL_TIMEOUT_NANOS : 0);
         long pullDeadlineNanos = Math.min(returnDeadlineNanos, probeDeadlineNanos + PULL_TIMEOUT_NANOS);
         if (pulls.isEmpty() ? isDone : nowNanos >= pullDeadlineNanos) {
             finish();
@@ -152,6 +153,7 @@ final class PollSession extends Session {
         if (isFinished) return;
         isFinished = true;
         timer.cancel();
+        probes.close();
         pool.unwatchPoll(this);
         pool.addCredits(this, -freeCredits);
         List.copyOf(pulls).forEach(OutstandingPull::withdraw);

@@ -14,7 +14,6 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.request.TaskRequests;
 import io.fenceq.core.gateway.routing.Call;
-import io.fenceq.core.gateway.routing.OwnerLink;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Subrequests;
 import io.fenceq.protocol.Problems;
@@ -28,12 +27,10 @@ import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -83,7 +80,8 @@ public final class Polls {
     }
 
     /** Returns the action to run if the caller disconnects. */
-    public Runnable leaseTasks(Principal principal, LeaseTasksRequest request, Consumer<Response> callback) {
+    public Runnable leaseTasks(
+            Principal principal, LeaseTasksRequest request, long expectedQueueId, Consumer<Response> callback) {
         HashCode key = request.getRequestId().isEmpty() ? null : digestRequest(principal, request);
         Exchange known = key == null ? null : exchangesByKey.get(key);
         if (known != null && known.receipts != null) {
@@ -94,7 +92,7 @@ public final class Polls {
                         && !cancellations.isEmpty()
                         && response.equals(createResponse(List.of()))) {
                     exchangesByKey.remove(key, known);
-                    cancellations.add(leaseTasks(principal, request, callback));
+                    cancellations.add(leaseTasks(principal, request, expectedQueueId, callback));
                 } else {
                     callback.accept(response);
                 }
@@ -108,7 +106,7 @@ public final class Polls {
         exchange.callback = callback;
         if (known == null) {
             if (key != null) exchangesByKey.put(key, exchange);
-            startPoll(principal, request, key, exchange);
+            startPoll(principal, request, expectedQueueId, key, exchange);
         }
         return () -> {
             if (exchange.callback != callback) return;
@@ -141,7 +139,12 @@ public final class Polls {
         return hasher.hash();
     }
 
-    private void startPoll(Principal principal, LeaseTasksRequest request, @Nullable HashCode key, Exchange exchange) {
+    private void startPoll(
+            Principal principal,
+            LeaseTasksRequest request,
+            long expectedQueueId,
+            @Nullable HashCode key,
+            Exchange exchange) {
         var resolution = new Call(pools.context, principal, failure -> {
             if (key != null) exchangesByKey.remove(key);
             answer(exchange, failure);
@@ -150,27 +153,24 @@ public final class Polls {
                 .filter(name -> !Selectors.isPrefix(name))
                 .toList();
         Subrequests.<String, QueueRoute>runAll(
-                names, (name, onRoute) -> directory.resolve(resolution, name, onRoute), routes -> {
+                names, (name, onRoute) -> directory.resolve(resolution, name, expectedQueueId, onRoute), routes -> {
                     Problem refusal = pools.registry.admitPool(request.getQueuesList());
                     if (refusal != null) {
                         resolution.fail(refusal);
                         return;
                     }
-                    var session = new PollSession(this, request, finished -> finishPoll(finished, key, exchange));
+                    var session = new PollSession(
+                            this,
+                            request,
+                            names.size() < request.getQueuesCount() ? null : routes,
+                            expectedQueueId,
+                            finished -> finishPoll(finished, key, exchange));
                     exchange.session = session;
                     activeSessions.add(session);
-                    session.start(
-                            names.size() < request.getQueuesCount() ? pools.router.getLinks() : findOwners(routes));
+                    session.start();
                     if (exchange.callback == null) session.finish();
                     else if (isDraining) session.stopWaiting();
                 });
-    }
-
-    private Collection<OwnerLink> findOwners(List<QueueRoute> routes) {
-        return pools.router.findOwners(routes).stream()
-                .map(pools.router::openLink)
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     private void finishPoll(PollSession session, @Nullable HashCode key, Exchange exchange) {
@@ -194,7 +194,12 @@ public final class Polls {
             exchange.receipts = tasks.stream().map(LeasedTask::getReceipt).toList();
             retainPoll(POLL_BYTES + taskBytes, () -> exchangesByKey.remove(key, exchange));
         }
-        answer(exchange, createResponse(tasks));
+        Problem problem = tasks.isEmpty() ? session.probes.findProblem() : null;
+        answer(
+                exchange,
+                problem == null
+                        ? createResponse(tasks)
+                        : Response.newBuilder().setProblem(problem).build());
     }
 
     /** Asks the owners again, which returns only the leases that are still current, and extends them. */

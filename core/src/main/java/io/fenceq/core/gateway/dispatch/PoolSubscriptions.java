@@ -2,6 +2,7 @@ package io.fenceq.core.gateway.dispatch;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.Timers;
@@ -25,6 +26,9 @@ public final class PoolSubscriptions {
     /** A queue that is created again can lie in other shards. Its old owner reports that, unless a failure intervenes. */
     private static final long MEAN_LOOK_UP_INTERVAL_NANOS = 60 * SECOND;
 
+    /** Lets a subscription reach its owner before the look-up that covers the time without it. */
+    private static final long LOOK_UP_DELAY_NANOS = SECOND / 2;
+
     private final WorkerPools pools;
     private final WorkerPool pool;
     private final Set<OwnerLink> links = new LinkedHashSet<>();
@@ -38,6 +42,14 @@ public final class PoolSubscriptions {
 
     /** Makes the results of earlier look-ups void. */
     private int lookUpId;
+
+    private boolean isLookUpReserved;
+
+    /** Increases whenever a deletion has been reported, or its report may have been missed. */
+    private int version;
+
+    /** The queues that the catalog had after their owners had this version's subscriptions. */
+    private Set<Long> confirmedQueueIds = Set.of();
 
     PoolSubscriptions(WorkerPools pools, WorkerPool pool) {
         this.pools = pools;
@@ -63,8 +75,48 @@ public final class PoolSubscriptions {
         return routes == null ? null : ownerIncarnations;
     }
 
-    void subscribe(OwnerLink link) {
+    int getVersion() {
+        return version;
+    }
+
+    /** Returns whether {@code queues} exist, unless the report of a deletion is on its way. */
+    boolean areConfirmed(List<QueueRoute> queues) {
+        return confirmedQueueIds.equals(getQueueIds(queues));
+    }
+
+    /** After a report, the catalog keeps the queue until its deletion has finished, so nothing is confirmed for a while. */
+    void confirmRoutes(List<QueueRoute> queues, int probedVersion) {
+        if (probedVersion == version && routes != null) confirmedQueueIds = getQueueIds(queues);
+    }
+
+    static Set<Long> getQueueIds(List<QueueRoute> queues) {
+        return queues.stream().map(QueueRoute::queueId).collect(Collectors.toSet());
+    }
+
+    private void advanceVersion() {
+        version++;
+        confirmedQueueIds = Set.of();
+    }
+
+    private void scheduleLookUp() {
+        if (isLookUpReserved || routes == null) return;
+        isLookUpReserved = true;
+        lookUpTimer.scheduleBy(pools.reserveLookUps(pool.selectors.size()) + LOOK_UP_DELAY_NANOS);
+    }
+
+    /** Returns the link to {@code owner}, or null if there is none. */
+    @CanIgnoreReturnValue
+    @Nullable
+    OwnerLink subscribeAtOwner(OwnerThread owner) {
+        OwnerLink link = pools.router.openLink(owner);
+        if (link != null) subscribe(link);
+        return link;
+    }
+
+    private void subscribe(OwnerLink link) {
         if (!links.add(link)) return;
+        advanceVersion();
+        scheduleLookUp();
         pool.addLink(link);
         if (!isNeeded(link)) pools.subscriptionsWithUnneededLinks.add(this);
         link.append()
@@ -79,7 +131,7 @@ public final class PoolSubscriptions {
     }
 
     void onLinkClosed(OwnerLink link) {
-        links.remove(link);
+        if (links.remove(link)) advanceVersion();
     }
 
     void onViewChanged() {
@@ -96,6 +148,7 @@ public final class PoolSubscriptions {
     }
 
     void onQueueDeleted() {
+        advanceVersion();
         if (routes == null) return;
         lookUpId++;
         setRoutes(null);
@@ -136,10 +189,13 @@ public final class PoolSubscriptions {
 
     private void lookUpRoutes() {
         int id = ++lookUpId;
+        isLookUpReserved = false;
         lookUpTimer.scheduleWithin(
                 MEAN_LOOK_UP_INTERVAL_NANOS / 2 + pools.context.random.nextLong(MEAN_LOOK_UP_INTERVAL_NANOS));
         var call = new Call(pools.context, Principal.ANONYMOUS, failure -> {
-            if (id == lookUpId) setRoutes(null);
+            if (id != lookUpId) return;
+            if (failure.getProblem().getRetryable() && routes != null && !routes.isEmpty()) scheduleLookUp();
+            else setRoutes(null);
         });
         Subrequests.<String, QueueRoute>runAll(
                 pool.selectors, (name, onRoute) -> pools.directory.refreshRoute(call, name, onRoute), newRoutes -> {
@@ -157,10 +213,7 @@ public final class PoolSubscriptions {
         ownerIds = owners.stream().map(OwnerThread::getId).collect(Collectors.toSet());
         ownerIncarnations =
                 owners.stream().map(owner -> owner.member().incarnation()).collect(Collectors.toSet());
-        for (OwnerThread owner : owners) {
-            OwnerLink link = pools.router.openLink(owner);
-            if (link != null) subscribe(link);
-        }
+        owners.forEach(this::subscribeAtOwner);
         if (!links.stream().allMatch(this::isNeeded)) pools.subscriptionsWithUnneededLinks.add(this);
     }
 }

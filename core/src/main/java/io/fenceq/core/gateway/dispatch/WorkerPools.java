@@ -47,6 +47,7 @@ public final class WorkerPools implements Router.Listener {
     private final Timers.Timer maintenanceTimer;
     private final Timers.Timer viewTimer;
     private long nextId;
+    private long nextLookUpNanos;
 
     public WorkerPools(
             Context context,
@@ -66,6 +67,14 @@ public final class WorkerPools implements Router.Listener {
 
     public long createId() {
         return nextId++;
+    }
+
+    /** Returns the time at which a pool may look up {@code queueCount} queues. All gateways together make about 1,000 a second. */
+    long reserveLookUps(int queueCount) {
+        long startNanos = Math.max(nextLookUpNanos, context.getNanos());
+        nextLookUpNanos =
+                startNanos + MILLISECOND * queueCount * router.getLinks().size();
+        return startNanos;
     }
 
     void startPool(WorkerPool pool) {
@@ -129,7 +138,7 @@ public final class WorkerPools implements Router.Listener {
             pool.removeLink(link);
             pool.subscriptions.onLinkClosed(link);
         }
-        DispatchRequests.of(link).pollsByProbeId.values().forEach(PollSession::onProbeAnswered);
+        DispatchRequests.of(link).pollsByProbeId.values().forEach(probes -> probes.onAnswered(false));
     }
 
     @Override
@@ -187,7 +196,7 @@ public final class WorkerPools implements Router.Listener {
         for (long sessionId : frame.getMovedSessionIdsList()) closeSession(sessionId);
         for (long probeId : frame.getAnsweredProbeIdsList()) {
             requireNonNull(DispatchRequests.of(link).pollsByProbeId.remove(probeId))
-                    .onProbeAnswered();
+                    .onAnswered(!frame.getIncompleteProbeIdsList().contains(probeId));
         }
     }
 

@@ -166,7 +166,6 @@ public final class QueuePartition extends Row {
         checkState(!counters.hasUnfinishedTasks(), "deleting queueId=%s with unfinished tasks", getQueueId());
         setDescriptor(tombstone);
         partitions.resident.releasePartition(this);
-        partitions.listener.onPartitionDeleted(this);
     }
 
     /** Ends the partition's residence, and returns its totals. */
@@ -193,6 +192,8 @@ public final class QueuePartition extends Row {
         sharedDelay.onSettingsChanged(oldSettings);
         markChanged();
         readyTasks.onSettingsChanged();
+        // From the start of a deletion on, because the name can be reused before the tombstone arrives.
+        if (!acceptsTasks()) partitions.listener.onPartitionDeleted(this);
     }
 
     public PartitionStatus createStatus() {

@@ -1,0 +1,188 @@
+package io.fenceq.core.gateway.dispatch;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.gateway.routing.OwnerLink;
+import io.fenceq.core.gateway.routing.QueueRoute;
+import io.fenceq.core.gateway.routing.Subrequests;
+import io.fenceq.core.membership.OwnerThread;
+import io.fenceq.core.proto.Probe;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evidence that a poll needs to return nothing: each shard of its queues was open at an owner that has announced its ready
+ * tasks, and the routes that led to those shards were not those of deleted queues.
+ */
+final class PollProbes {
+    private static final long MAX_RETRY_DELAY_NANOS = 500 * MILLISECOND;
+
+    private final WorkerPools pools;
+    private final WorkerPool pool;
+    private final long expectedQueueId;
+    private final Timers.Timer retryTimer;
+
+    /** Null if the poll has a prefix, and so concerns all shards. */
+    private @Nullable List<QueueRoute> routes;
+
+    private @Nullable Problem refusal;
+    private long retryDelayNanos = 10 * MILLISECOND;
+    private int pendingCount;
+    private int subscriptionVersion;
+    private long viewVersion = -1;
+
+    /** The present probes repeat complete ones at the same owners, so they only verify that no shard has left. */
+    private boolean isRepeat;
+
+    /** Announced tasks also disappear when their shard moves, so the probes must be repeated after them. */
+    private boolean needsRepeat;
+
+    private boolean hasMissedShard;
+    private boolean isLookingUp;
+    private boolean areRoutesCurrent;
+    private boolean isClosed;
+
+    PollProbes(WorkerPools pools, WorkerPool pool, @Nullable List<QueueRoute> routes, long expectedQueueId) {
+        this.pools = pools;
+        this.pool = pool;
+        this.routes = routes;
+        this.expectedQueueId = expectedQueueId;
+        retryTimer = pools.context.timers.create(this::sendProbes);
+    }
+
+    /** Subscribes the pool at the owners of the poll's queues, and returns their number. */
+    int subscribeAtOwners() {
+        if (routes == null) return pool.subscriptions.getLinks().size();
+        var owners = pools.router.findOwners(routes);
+        owners.forEach(pool.subscriptions::subscribeAtOwner);
+        return owners.size();
+    }
+
+    void sendProbes() {
+        long currentViewVersion = pools.router.membership.getView().version();
+        isRepeat = needsRepeat && !hasMissedShard && viewVersion == currentViewVersion;
+        viewVersion = currentViewVersion;
+        needsRepeat = false;
+        hasMissedShard = false;
+        Map<OwnerThread, Probe.Builder> probesByOwner = new LinkedHashMap<>();
+        findShards().stream().forEach(shard -> {
+            OwnerThread owner = pools.router.membership.getOwnerThread(shard);
+            if (owner == null) hasMissedShard = true;
+            else probesByOwner.computeIfAbsent(owner, key -> Probe.newBuilder()).addShards(shard);
+        });
+        pendingCount = probesByOwner.size() + 1;
+        probesByOwner.forEach((owner, probe) -> {
+            OwnerLink link = pool.subscriptions.subscribeAtOwner(owner);
+            if (link == null) {
+                onAnswered(false);
+                return;
+            }
+            DispatchRequests.of(link)
+                    .pollsByProbeId
+                    .put(probe.setProbeId(pools.createId()).getProbeId(), this);
+            link.append().addProbes(probe.setPoolId(pool.id));
+        });
+        subscriptionVersion = pool.subscriptions.getVersion();
+        onAnswered(true);
+    }
+
+    private BitSet findShards() {
+        var shards = new BitSet();
+        if (routes == null) {
+            shards.set(0, pools.context.layout.getShardCount());
+            return shards;
+        }
+        for (QueueRoute route : routes) {
+            for (int partition = 0; partition < route.partitionCount(); partition++)
+                shards.set(route.getShard(partition));
+        }
+        return shards;
+    }
+
+    void onAnswered(boolean isComplete) {
+        hasMissedShard |= !isComplete;
+        needsRepeat |= !isRepeat && pool.hasAnnouncedTasks();
+        if (--pendingCount > 0 || isClosed) return;
+        pools.markChanged(pool);
+        if (!hasMissedShard) return;
+        retryTimer.scheduleWithin(retryDelayNanos);
+        retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+    }
+
+    boolean areAnswered() {
+        return pendingCount == 0;
+    }
+
+    /** Returns whether the evidence is complete, or the poll is refused. Asks the catalog if only the routes remain in doubt. */
+    boolean checkComplete() {
+        if (isPending()) return false;
+        if (needsRepeat) {
+            sendProbes();
+            return false;
+        }
+        List<QueueRoute> probedRoutes = routes;
+        if (probedRoutes == null
+                || refusal != null
+                || areRoutesCurrent
+                || pool.subscriptions.areConfirmed(probedRoutes)) return true;
+        isLookingUp = true;
+        var call = new Call(pools.context, Principal.ANONYMOUS, failure -> {
+            refusal = failure.getProblem().getRetryable() ? createUnavailable() : failure.getProblem();
+            endLookUp();
+        });
+        Subrequests.<QueueRoute, QueueRoute>runAll(
+                probedRoutes,
+                (route, onRoute) -> pools.directory.refreshRoute(call, route.name(), onRoute),
+                currentRoutes -> {
+                    if (PoolSubscriptions.getQueueIds(currentRoutes)
+                            .equals(PoolSubscriptions.getQueueIds(probedRoutes))) {
+                        pool.subscriptions.confirmRoutes(currentRoutes, subscriptionVersion);
+                    } else if (expectedQueueId != 0) {
+                        refusal = Problems.create(
+                                ErrorCode.QUEUE_NOT_FOUND, "queueId=" + expectedQueueId + " has been deleted");
+                    } else if (!isClosed) {
+                        routes = currentRoutes;
+                        sendProbes();
+                    }
+                    areRoutesCurrent = true;
+                    endLookUp();
+                });
+        return false;
+    }
+
+    /** Returns why the poll must not return an empty result, or null if it may. */
+    @Nullable
+    Problem findProblem() {
+        return isPending() ? createUnavailable() : refusal;
+    }
+
+    void close() {
+        isClosed = true;
+        routes = null;
+        retryTimer.cancel();
+    }
+
+    private void endLookUp() {
+        isLookingUp = false;
+        if (!isClosed) pools.markChanged(pool);
+    }
+
+    private boolean isPending() {
+        return pendingCount > 0 || hasMissedShard || isLookingUp;
+    }
+
+    private static Problem createUnavailable() {
+        return Problems.create(
+                ErrorCode.UNAVAILABLE,
+                "the poll found no task, but a shard of its queues or the catalog did not answer in time");
+    }
+}

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.server;
 import static io.fenceq.store.raft.consensus.AdaptiveTimeout.MIN_HOLD_MILLIS;
 import static io.fenceq.store.raft.rpc.Heartbeat.SILENCE_TIMEOUT_MILLIS;
 import static io.fenceq.store.raft.server.MemberRegistry.SHORT_TIMEOUT_MILLIS;
+import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -216,6 +217,22 @@ class MembershipServiceTest {
     }
 
     @Test
+    void keepsTheLaterOfTwoLiveProcessesWithOneName() {
+        startWithMembers(first, second);
+        Broker duplicate = new Broker("second", 2);
+        advanceTime(HEARTBEAT_INTERVAL_MILLIS, first, duplicate);
+        assertEquals(List.of(duplicate.member), first.getLastUpdate().updatedMembers());
+        first.updates.clear();
+
+        for (int round = 0; round < 10; round++) {
+            advanceTime(HEARTBEAT_INTERVAL_MILLIS / 2, first, second);
+            advanceTime(HEARTBEAT_INTERVAL_MILLIS / 2, duplicate);
+        }
+
+        expectFailure("view changes", () -> assertEquals(0, first.updates.size(), "view changes"));
+    }
+
+    @Test
     void removesASilentMemberAfterTheTimeout() {
         startWithMembers(first, second);
         sendHeartbeat(second);
@@ -355,7 +372,11 @@ class MembershipServiceTest {
         int viewMemberCount;
 
         Broker(String name) {
-            member = new Member(name, 1, "127.0.0.1:1", "127.0.0.1:2", false);
+            this(name, 1);
+        }
+
+        Broker(String name, long incarnation) {
+            member = new Member(name, incarnation, "127.0.0.1:1", "127.0.0.1:2", false);
         }
 
         ViewUpdate getLastUpdate() {

@@ -1,0 +1,71 @@
+package io.fenceq.store.raft;
+
+import io.fenceq.transport.Addresses;
+import io.fenceq.transport.Handshake;
+import io.fenceq.transport.Purpose;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Forwards the loopback connections of one store node. It can drop its clients' traffic, but never its peers'. */
+final class ClientFilterProxy implements AutoCloseable {
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final ServerSocket listener;
+    private volatile boolean isDroppingClients;
+
+    ClientFilterProxy(String address, String nodeAddress) throws IOException {
+        listener = new ServerSocket(Addresses.parseAddress(address).getPort(), 50, InetAddress.getLoopbackAddress());
+        startTask(() -> {
+            while (true) {
+                Socket source = listener.accept();
+                startTask(() -> forwardConnection(
+                        source, Addresses.parseAddress(nodeAddress).getPort()));
+            }
+        });
+    }
+
+    void setDroppingClients(boolean isDroppingClients) {
+        this.isDroppingClients = isDroppingClients;
+    }
+
+    /** The connections end when the node stops. */
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        executor.shutdown();
+    }
+
+    /** A task ends with an IOException when one of its sockets closes. */
+    private void startTask(Callable<Void> task) {
+        var unused = executor.submit(task);
+    }
+
+    private Void forwardConnection(Socket source, int nodePort) throws IOException {
+        try (source;
+                Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
+            byte[] handshake = Handshake.readFrame(source.getInputStream());
+            boolean isClient = Handshake.decodeFrame(handshake).purpose() == Purpose.STORE_CLIENT;
+            node.getOutputStream().write(handshake);
+            startTask(() -> copyBytes(node, source, isClient));
+            return copyBytes(source, node, isClient);
+        }
+    }
+
+    /** A stream that has lost bytes stays silent. */
+    private Void copyBytes(Socket source, Socket target, boolean isClient) throws IOException {
+        try (target) {
+            target.setTcpNoDelay(true);
+            byte[] buffer = new byte[1 << 16];
+            boolean hasLostBytes = false;
+            for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+                hasLostBytes |= isClient && isDroppingClients;
+                if (!hasLostBytes) target.getOutputStream().write(buffer, 0, length);
+            }
+            return null;
+        }
+    }
+}

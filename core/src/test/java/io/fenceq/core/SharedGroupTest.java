@@ -106,6 +106,29 @@ class SharedGroupTest {
     }
 
     @Test
+    void ranksAQueueWithTheCountsOfItsIdlePartitions() {
+        completeTaskInEveryQueue();
+        broker.enqueueTasks("queue-700", "account-1", "charge");
+        broker.restart();
+        String listing = "list_backlogs {sort_by: UNFINISHED_TASKS}";
+
+        Backlog backlog = surveyBacklog();
+        var ranking = broker.call(listing).getListBacklogs();
+
+        var expectedCounts =
+                broker.call("get_queue {queue: 'queue-700'}").getGetQueue().getCounts();
+        assertEquals(1, expectedCounts.getCompleted());
+        assertEquals(expectedCounts, backlog.getTopQueues(0).getCounts());
+        assertEquals(expectedCounts, ranking.getQueues(0).getCounts());
+        assertFalse(backlog.getPartial() || ranking.getPartial());
+
+        broker.restart();
+        broker.advanceMillis(2_000);
+        broker.setReadsFailing(true);
+        assertTrue(broker.call(listing).getListBacklogs().getPartial());
+    }
+
+    @Test
     void takesOverMorePartitionsWithTasksThanOnePageHolds() {
         for (int index = 0; index < QUEUE_COUNT; index++)
             broker.enqueueTasks("queue-" + index, "account", "task-" + index);

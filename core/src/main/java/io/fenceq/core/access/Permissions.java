@@ -70,7 +70,13 @@ public final class Permissions {
                         Action.READ_PAYLOAD,
                         request.getGetTaskPayload().getQueue());
             case LIST_BACKLOGS ->
-                findListingProblem(principal, request.getListBacklogs().getPrefix(), "");
+                request.getListBacklogs().hasQueue()
+                        ? findProblem(
+                                principal,
+                                Action.READ,
+                                request.getListBacklogs().getQueue())
+                        : findListingProblem(
+                                principal, request.getListBacklogs().getPrefix(), "");
             case GET_PERMISSIONS -> null;
             case LIST_TASKS ->
                 findProblem(principal, Action.READ, request.getListTasks().getQueue());
@@ -87,7 +93,9 @@ public final class Permissions {
                 findProblem(
                         principal,
                         Action.READ,
-                        Selectors.forPrefix(request.getSearchTasks().getPrefix()));
+                        request.getSearchTasks().hasQueue()
+                                ? request.getSearchTasks().getQueue()
+                                : Selectors.forPrefix(request.getSearchTasks().getPrefix()));
             case GET_CLUSTER -> findProblem(principal, Action.READ, Principal.ALL_QUEUES);
             case CREATE_QUEUE -> findCreationProblem(principal, request.getCreateQueue());
             case UPDATE_QUEUE ->

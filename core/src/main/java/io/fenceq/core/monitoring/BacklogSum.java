@@ -12,6 +12,7 @@ import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.BacklogOrder;
+import io.fenceq.protocol.v1.PartitionCoverage;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.protocol.v1.TaskState;
@@ -26,6 +27,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up the backlog of partitions or of brokers, and selects a bounded number of queues that need attention. */
 public final class BacklogSum {
@@ -60,6 +62,7 @@ public final class BacklogSum {
                 Tally tally = sum.talliesByQueue.computeIfAbsent(queue.getQueue(), Tally::new);
                 tally.addCounts(queue.getCounts(), queue.getOldestReadyMillis());
                 tally.isPaused = queue.getPaused();
+                if (queue.hasCoverage()) tally.addCoverage(queue.getCoverage());
                 tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getRecentFailureCount());
             }
         }
@@ -80,7 +83,7 @@ public final class BacklogSum {
         Tally tally = isPartitioned
                 ? talliesByQueue.computeIfAbsent(partition.getQueueName(), Tally::new)
                 : new Tally(partition.getQueueName());
-        tally.isPartitioned = isPartitioned;
+        if (isPartitioned) tally.countPartition(partition);
         tally.isPaused = partition.isPaused();
         tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getRecentFailureCount());
         tally.addPartition(partition, oldestReadyMillis);
@@ -127,13 +130,15 @@ public final class BacklogSum {
                 .setOldestReadyMillis(total.oldestReadyMillis);
         ranksByQueue.forEach((queue, rank) -> {
             Tally tally = requireNonNull(talliesByQueue.get(queue));
-            backlog.addTopQueues(QueueBacklog.newBuilder()
+            QueueBacklog.Builder entry = backlog.addTopQueuesBuilder()
                     .setQueue(queue)
                     .setRank(rank)
                     .setCounts(tally.createCounts())
                     .setOldestReadyMillis(tally.oldestReadyMillis)
                     .setPaused(tally.isPaused)
-                    .setRecentFailureCount(tally.recentFailureCount));
+                    .setRecentFailureCount(tally.recentFailureCount);
+            if (tally.coverage != null)
+                entry.setCoverage(tally.coverage.toBuilder().setCountedPartitionCount(tally.countedPartitionCount));
         });
         return backlog.build();
     }
@@ -160,7 +165,7 @@ public final class BacklogSum {
 
         void offerQueue(Tally tally) {
             if (!tally.queue.startsWith(query.getPrefix())) return;
-            for (Ranking ranking : tally.isPartitioned ? partRankings : wholeRankings) ranking.offerQueue(tally);
+            for (Ranking ranking : tally.coverage != null ? partRankings : wholeRankings) ranking.offerQueue(tally);
         }
 
         /** A queue that is only named by the query has the rank 0. */
@@ -217,7 +222,11 @@ public final class BacklogSum {
         long oldestReadyMillis;
         int recentFailureCount;
         boolean isPaused;
-        boolean isPartitioned;
+        int countedPartitionCount;
+
+        /** Of a partitioned queue. Its count of counted partitions is in {@link #countedPartitionCount}. */
+        @Nullable
+        PartitionCoverage coverage;
 
         Tally(String queue) {
             this.queue = queue;
@@ -225,6 +234,21 @@ public final class BacklogSum {
 
         long countUnfinished() {
             return waiting + ready + leased + delayed + blocked;
+        }
+
+        void countPartition(QueuePartition partition) {
+            countedPartitionCount++;
+            if (coverage != null) return;
+            coverage = PartitionCoverage.newBuilder()
+                    .setQueueId(partition.getQueueId())
+                    .setFirstShard(partition.getDescriptor().getGroup().getFirstShard())
+                    .setPartitionCount(partition.getPartitionCount())
+                    .build();
+        }
+
+        void addCoverage(PartitionCoverage addedCoverage) {
+            countedPartitionCount += addedCoverage.getCountedPartitionCount();
+            coverage = addedCoverage;
         }
 
         void addPartition(QueuePartition partition, long readyMillis) {

@@ -54,11 +54,14 @@ public final class ClusterRequests {
                 .build();
         askAllOwners(
                 query,
-                answers -> sumBacklogs(
-                        answers,
-                        query.getBacklog(),
-                        backlog -> call.reply(Response.newBuilder()
-                                .setGetCluster(describeCluster(answers).setBacklog(backlog)))));
+                answers -> sumBacklogs(answers, query.getBacklog(), surveyed -> {
+                    Cluster.Builder cluster = describeCluster(answers);
+                    new IdlePartitionCounts(router, surveyed)
+                            .completeBacklog(
+                                    cluster.getServingShardCount() == cluster.getShardCount(),
+                                    backlog -> call.reply(
+                                            Response.newBuilder().setGetCluster(cluster.setBacklog(backlog))));
+                }));
     }
 
     /** A page token is the rank of the previous page's last queue. */
@@ -71,17 +74,24 @@ public final class ClusterRequests {
                 .setQueuesPerRanking(endRank + 1)
                 .build();
         Consumer<Backlog> onBacklog = backlog -> {
-            var page = ListBacklogsResponse.newBuilder().setPartial(backlog.getPartial());
+            var page = ListBacklogsResponse.newBuilder();
+            Backlog.Builder surveyed = backlog.toBuilder().clearTopQueues();
             backlog.getTopQueuesList().stream()
                     .filter(queue -> queue.getRank() > startRank && queue.getRank() <= endRank)
                     .sorted(Comparator.comparingInt(QueueBacklog::getRank))
-                    .forEachOrdered(page::addQueues);
+                    .forEachOrdered(surveyed::addTopQueues);
             if (backlog.getTopQueuesCount() > MAX_RANK) page.setTruncated(true);
             else if (backlog.getTopQueuesCount() > endRank) page.setNextPageToken(Integer.toString(endRank));
-            call.reply(Response.newBuilder().setListBacklogs(page));
+            new IdlePartitionCounts(router, surveyed.build()).completeBacklog(!backlog.getPartial(), counted -> {
+                page.addAllQueues(counted.getTopQueuesList()).setPartial(counted.getPartial());
+                call.reply(Response.newBuilder().setListBacklogs(page));
+            });
         };
+        BacklogQuery candidates = listing.hasQueue()
+                ? BacklogQuery.newBuilder().addQueues(listing.getQueue()).build()
+                : query;
         askAllOwners(
-                DescribeOwner.newBuilder().setBacklog(query).build(),
+                DescribeOwner.newBuilder().setBacklog(candidates).build(),
                 answers -> sumBacklogs(answers, query, onBacklog));
     }
 

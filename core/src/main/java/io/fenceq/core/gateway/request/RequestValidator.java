@@ -190,6 +190,7 @@ public final class RequestValidator {
                 StepKey stepKey = StepKey.parse(search.getText());
                 checkKey("text", stepKey == null ? search.getText() : stepKey.originTaskKey());
                 if (!search.getPrefix().isEmpty()) checkName("prefix", search.getPrefix());
+                if (search.hasQueue()) checkName("queue", search.getQueue());
             }
             case GET_CLUSTER ->
                 checkRange(
@@ -320,6 +321,7 @@ public final class RequestValidator {
         if (listing.getSortByValue() == 0 || listing.getSortBy() == BacklogOrder.UNRECOGNIZED)
             throw new InvalidRequestException("sortBy is required");
         checkNameRange(listing.getPrefix(), "");
+        if (listing.hasQueue()) checkName("queue", listing.getQueue());
         checkPageSize(listing.hasPageSize(), listing.getPageSize());
         checkLength("pageToken", listing.getPageToken(), MAX_NAME_LENGTH);
         long rank = Paging.parseTaskId(listing.getPageToken());

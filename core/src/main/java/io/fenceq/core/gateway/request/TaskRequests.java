@@ -7,6 +7,7 @@ import io.fenceq.core.common.StepKey;
 import io.fenceq.core.gateway.directory.ChangeIds;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -42,11 +43,25 @@ public final class TaskRequests {
                         call,
                         List.of(queue),
                         route.addQueueTo(ShardRequest.newBuilder())
-                                .setShard(route.getShard(orderingKey.isEmpty() ? taskKey : orderingKey))
+                                .setShard(selectShard(route, request, orderingKey.isEmpty() ? taskKey : orderingKey))
                                 .addCallIds(call.id)
                                 .setRequest(request),
                         () -> routeByKey(call, request, queue, orderingKey, taskKey),
-                        response -> call.reply(response.getResponse())));
+                        response -> {
+                            long partition =
+                                    Integer.toUnsignedLong(request.getGetTask().getPartition());
+                            if (partition < route.partitionCount()) call.reply(response.getResponse());
+                            else
+                                call.fail(
+                                        ErrorCode.TASK_NOT_FOUND, "queue=" + queue + " has no partition=" + partition);
+                        }));
+    }
+
+    /** A partition that {@code route} lacks is sent to an owner too, which notices if the route is outdated. */
+    private static int selectShard(QueueRoute route, Request request, String key) {
+        return request.getGetTask().hasPartition()
+                ? route.getShard(Integer.remainderUnsigned(request.getGetTask().getPartition(), route.partitionCount()))
+                : route.getShard(key);
     }
 
     /** The row of a later step is that of its task's enqueue. Whether that task's queue exists is not the caller's to know. */

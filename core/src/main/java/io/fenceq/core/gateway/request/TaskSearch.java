@@ -6,7 +6,9 @@ import io.fenceq.core.common.StepKey;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.ScheduledPartition;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListQueuesRequest;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Request;
@@ -29,9 +31,13 @@ public final class TaskSearch {
     private final Router router;
     private final Call call;
     private final Request request;
-    private final int shardCount;
     private final List<TaskStatus> tasks = new ArrayList<>();
     private final List<OrderingKeyMatch> orderingKeys = new ArrayList<>();
+    private final List<ScheduledPartition> scheduledPartitions = new ArrayList<>();
+
+    // The searched shards are consecutive. nextShard counts from firstShard.
+    private int firstShard;
+    private int shardCount;
     private int nextShard;
     private int pendingCount;
     private List<Long> queueIds = List.of();
@@ -46,13 +52,13 @@ public final class TaskSearch {
 
     public void start() {
         SearchTasksRequest search = request.getSearchTasks();
+        String prefix = search.hasQueue() ? search.getQueue() : search.getPrefix();
         // The row of a later step belongs to a queue that may lack the prefix.
-        if (search.getPrefix().isEmpty() || StepKey.parse(search.getText()) != null) {
+        if (prefix.isEmpty() || StepKey.parse(search.getText()) != null) {
             searchShards();
             return;
         }
-        var listing =
-                ListQueuesRequest.newBuilder().setPrefix(search.getPrefix()).setPageSize(MAX_LISTED_QUEUES);
+        var listing = ListQueuesRequest.newBuilder().setPrefix(prefix).setPageSize(MAX_LISTED_QUEUES);
         router.send(
                 call,
                 ShardRequest.newBuilder()
@@ -63,9 +69,18 @@ public final class TaskSearch {
                         queueIds = page.getQueuesList().stream()
                                 .map(QueueDescriptor::getQueueId)
                                 .toList();
+                    for (QueueDescriptor queue : page.getQueuesList()) {
+                        if (queue.getName().equals(search.getQueue())) limitToQueue(queue);
+                    }
                     if (page.getQueuesCount() == 0) sendResponse(false);
                     else searchShards();
                 });
+    }
+
+    private void limitToQueue(QueueDescriptor queue) {
+        queueIds = List.of(queue.getQueueId());
+        firstShard = queue.getGroup().getFirstShard();
+        shardCount = queue.getGroup().getPartitionCount();
     }
 
     private void searchShards() {
@@ -77,19 +92,30 @@ public final class TaskSearch {
         router.send(
                 call,
                 ShardRequest.newBuilder()
-                        .setShard(nextShard++)
+                        .setShard((firstShard + nextShard++) % router.context.layout.getShardCount())
                         .addAllQueueIds(queueIds)
                         .setRequest(request),
                 response -> {
+                    if (request.getSearchTasks().hasQueue() && !response.getIsQueueFilterApplied()) {
+                        call.fail(ErrorCode.UNAVAILABLE, "a search with a queue needs release 0.4.1 on all brokers");
+                        return;
+                    }
                     pendingCount--;
+                    scheduledPartitions.addAll(response.getScheduledPartitionsList());
                     SearchTasksResponse matches = response.getResponse().getSearchTasks();
                     tasks.addAll(matches.getTasksList());
                     orderingKeys.addAll(matches.getOrderingKeysList());
                     isAnyShardTruncated |= matches.getTruncated();
                     boolean isTruncated = Math.max(tasks.size(), orderingKeys.size()) > Paging.MAX_SEARCH_MATCHES;
-                    if (isTruncated || (nextShard == shardCount && pendingCount == 0)) sendResponse(isTruncated);
+                    if (isTruncated) sendResponse(true);
                     else if (nextShard < shardCount) searchNextShard();
+                    else if (pendingCount == 0) searchScheduledTasks();
                 });
+    }
+
+    private void searchScheduledTasks() {
+        new ScheduledKeySearch(router, call, request.getSearchTasks().getText(), orderingKeys, this::sendResponse)
+                .start(scheduledPartitions);
     }
 
     private void sendResponse(boolean isTruncated) {

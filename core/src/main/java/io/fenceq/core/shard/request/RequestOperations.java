@@ -23,6 +23,7 @@ public final class RequestOperations {
             Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
         if (request.hasSyncPartition()) return new SyncPartitionOperation(shard, request, responder);
         if (request.hasCheckGroupOfQueue()) return new GroupAccessOperation(shard, request, responder);
+        if (request.getScanTasks().getIsCountOnly()) return new CountPartitionsOperation(shard, request, responder);
         if (request.hasScanTasks()) return new ScanTasksOperation(shard, request, responder);
         if (request.hasRequestPermits()) return new PermitOperation(shard, request, responder);
         return switch (request.getRequest().getOperationCase()) {

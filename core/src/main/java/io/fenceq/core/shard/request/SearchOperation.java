@@ -10,6 +10,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.ScheduledPartition;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
@@ -18,10 +19,12 @@ import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.RangeScanner;
+import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SearchTasksRequest;
 import io.fenceq.protocol.v1.SearchTasksResponse;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,7 +95,37 @@ final class SearchOperation extends RequestOperation {
                 result.addTasks(TaskViews.createStatus(shard, task, partition, search.getText(), match.stepKey()));
             }
         }
-        if (!isWaiting()) replyAfterCommit(Response.newBuilder().setSearchTasks(result));
+        if (isWaiting()) return;
+        replyAfterCommit(ShardResponse.newBuilder()
+                .setResponse(Response.newBuilder().setSearchTasks(result))
+                .setIsQueueFilterApplied(true)
+                .addAllScheduledPartitions(findScheduledPartitions()));
+    }
+
+    /** A partition with scheduled tasks is always in memory. */
+    private List<ScheduledPartition> findScheduledPartitions() {
+        return shard.getPartitions().stream()
+                .filter(partition -> partition.countTasks(TaskState.SCHEDULED) > 0
+                        && isSearchedQueue(partition.getQueueName())
+                        && partition.getIndex()
+                                == Partitioning.getPartition(search.getText(), partition.getPartitionCount()))
+                .map(partition -> ScheduledPartition.newBuilder()
+                        .setShard(shard.getId())
+                        .setQueueId(partition.getQueueId())
+                        .setMatch(createKeyMatch(partition.getDescriptor()))
+                        .build())
+                .toList();
+    }
+
+    private boolean isSearchedQueue(String queue) {
+        return queue.startsWith(search.getPrefix()) && (!search.hasQueue() || queue.equals(search.getQueue()));
+    }
+
+    private static OrderingKeyMatch createKeyMatch(QueueDescriptor queue) {
+        return OrderingKeyMatch.newBuilder()
+                .setOrderingGroup(queue.getGroup().getName())
+                .setQueue(queue.getName())
+                .build();
     }
 
     private boolean isOutOfTime() {
@@ -132,21 +165,17 @@ final class SearchOperation extends RequestOperation {
     private void probeQueue(QueueDescriptor queue) {
         visitedCount++;
         if (searchedStep != null
-                && searchedStep.queue().startsWith(search.getPrefix())
+                && isSearchedQueue(searchedStep.queue())
                 && searchedStep.originQueue().equals(queue.getName())) {
             probeTask(queue.getQueueId(), searchedStep.originTaskKey(), searchedStep);
         }
-        if (!queue.getName().startsWith(search.getPrefix())) return;
+        if (!isSearchedQueue(queue.getName())) return;
         probeTask(queue.getQueueId(), search.getText(), null);
         GroupRecord group = queue.getGroup();
         if (!probedGroupIds.add(group.getGroupId())) return;
-        OrderingKeyMatch match = OrderingKeyMatch.newBuilder()
-                .setOrderingGroup(group.getName())
-                .setQueue(queue.getName())
-                .build();
         probeOrderingKey(
                 shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText()),
-                () -> addMatch(keyMatches, match));
+                () -> addMatch(keyMatches, createKeyMatch(queue)));
     }
 
     /** The commit that deletes a key's row adds to its history, so the history is read second. */

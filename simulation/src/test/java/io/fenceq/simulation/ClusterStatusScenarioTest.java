@@ -30,6 +30,9 @@ class ClusterStatusScenarioTest {
         getNode("broker-2").kill();
         getNode("broker-3").pause();
         assertEquals(Health.DEGRADED, getSettledCluster().getHealth());
+        assertEquals(
+                List.of("broker broker-2 is lost", "broker broker-3 is lost"),
+                getSettledCluster().getFaultsList());
         getNode("broker-0").kill();
         scenario.cluster.startBroker("broker-0");
         assertEquals(

@@ -66,7 +66,13 @@ final class NoSkippedTask implements Invariant {
     @Override
     public Consumer<Response> observeRequest(Request request) {
         QueueDescriptor queue = state.queuesByName.get(request.getGetQueue().getQueue());
-        if (queue == null || request.getGetQueue().getOmitPartitions()) return ANY_RESPONSE;
+        if (queue == null) return ANY_RESPONSE;
+        if (request.getGetQueue().getOmitPartitions()) {
+            return response -> checkInvariant(
+                    response.getGetQueue().getPartitionsCount() == 0,
+                    "queue=%s reported watermarks despite omitPartitions",
+                    queue.getName());
+        }
         List<PartitionRecord> before = IntStream.range(0, queue.getGroup().getPartitionCount())
                 .mapToObj(index -> getPartition(queue, index))
                 .toList();

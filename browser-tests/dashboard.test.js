@@ -90,6 +90,15 @@ function readFailedStatus() {
   return result.stdout;
 }
 
+/** A busy machine can make a node slow. Removes such a fault only if that node has logged a value above its peers'. */
+function removeMeasuredSlowFaults(status) {
+  return status.replace(/; (?:broker|store replica) (\S+) is slow \((\w+)\)/g, (fault, name, reason) => {
+    const log = readFileSync(cluster.nodes.find((node) => node.name === name).logFile, "utf8");
+    const measurements = log.matchAll(String.raw`${name} is slow \(${reason}\): (\d+) [^,]+, against (\d+) `);
+    return [...measurements].some(([, value, peerValue]) => Number(value) > Number(peerValue)) ? "" : fault;
+  });
+}
+
 const killNode = (name) => process.kill(cluster.nodes.find((node) => node.name === name).pid, "SIGKILL");
 
 /** Signs in, runs `steps`, and fails on a script error, a violated content security policy or a foreign request. */
@@ -488,6 +497,148 @@ test("behind a proxy, previews a filtered retry and reports how far an interrupt
   );
 });
 
+test("opens each account's own task when several accounts use one task key", async () => {
+  const queue = "fees";
+  await callApi("PUT", `queues/${queue}`, { orderingGroup: queue, partitionCount: 16 });
+  // The first ordering key has the partition in which a lookup without an ordering key ends.
+  const orderingKeys = ["monthly-fee", "holder-1", "holder-2"];
+  for (const orderingKey of orderingKeys) {
+    await callApi("POST", `queues/${queue}/tasks`, { taskKey: "monthly-fee", orderingKey, payload: "" });
+    const [{ receipt }] = (await callApi("POST", "leases", { queues: [queue], waitMillis: 20_000 })).tasks;
+    if (orderingKey === orderingKeys[0]) await callApi("POST", "leases/fail", { receipt, permanent: true });
+    else await callApi("POST", "leases/complete", { receipt });
+  }
+  const { tasks } = await callApi("GET", "search?text=monthly-fee");
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "monthly-fee");
+    await page.getByRole("heading", { name: "Tasks" }).waitFor();
+    const urls = await page.locator('a[href^="#/task"]').evaluateAll((links) => links.map((link) => link.href));
+    const shownPartitions = [];
+    for (const url of urls) {
+      await page.goto(url);
+      await page.reload();
+      shownPartitions.push(Number(await page.locator('dt:text("Partition") + dd').innerText()));
+    }
+    assert.deepEqual(shownPartitions.sort(), tasks.map((task) => task.partition).sort());
+    const route = `${cluster.origin}/#/task?queue=fees&taskKey=monthly-fee`;
+    await page.goto(route);
+    await page.getByRole("alert").getByText("several tasks").waitFor();
+    await page.goto(`${route}&orderingKey=holder-1&taskId=1`);
+    await page.getByRole("alert").getByText("another task has taskKey").waitFor();
+  });
+});
+
+test("ends a repair at sign-out, and shows the next operator nothing of the previous one", async () => {
+  await createBlockedTasks("handover", Array(510).fill("declined"));
+  const nextToken = await createToken("next-operator", "read,administer", "*");
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "handover");
+    await clickButton(page, "Retry tasks…");
+    await page.getByRole("button", { name: "Retry 510 tasks" }).waitFor();
+    const heldRepairs = [];
+    await page.route("**/repair", async (route) => heldRepairs.push({ route, response: await route.fetch() }));
+    await clickButton(page, "Retry 510 tasks");
+    while (heldRepairs.length === 0) await sleep(10);
+    await clickButton(page, "Sign out");
+    await waitForHeading(page, "Sign in");
+    assert.doesNotMatch(page.url() + (await page.locator("body").textContent()), /handover/);
+    assert.equal(await page.getByRole("searchbox", { name: "Search" }).inputValue(), "");
+
+    await page.getByLabel("Token").fill(nextToken);
+    await clickButton(page, "Sign in");
+    await heldRepairs[0].route.fulfill({ response: heldRepairs[0].response });
+    await searchText(page, "handover");
+    await page.getByRole("button", { name: "Retry tasks…" }).waitFor();
+    assert.equal(await page.locator("#notice").textContent(), "");
+    assert.equal(heldRepairs.length, 1);
+  });
+  assert.equal((await callApi("GET", "queues/handover")).counts.blocked, 10);
+});
+
+test("does not call a state empty when a second operator and a worker drain the shown page", async () => {
+  const queue = "paged";
+  await createBlockedTasks(queue, Array(55).fill("declined"));
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, queue);
+    await page.getByRole("link", { name: "Next page" }).click();
+    await page.getByText("Page 2").waitFor();
+    for (const taskKey of await page.locator('td a[href^="#/task"]').allInnerTexts()) {
+      await callApi("POST", `queues/${queue}/tasks/${taskKey}/repair`, { action: "retry" });
+      const { tasks } = await callApi("POST", "leases", { queues: [queue], waitMillis: 20_000 });
+      await callApi("POST", "leases/complete", { receipt: tasks[0].receipt });
+    }
+    assert.match(await page.locator("p.empty").innerText(), /^The list now ends before this page/);
+  });
+});
+
+test("ranks and searches for a token of exact queue names", async () => {
+  for (const queue of ["exact-old", "exact-new", "exact-old-secret"]) {
+    await callApi("PUT", `queues/${queue}`, { orderingGroup: queue, partitionCount: 16 });
+    await callApi("POST", `queues/${queue}/tasks`, { taskKey: "exact-task", orderingKey: "holder-1", payload: "" });
+    await sleep(2_500); // Each age can be a second old.
+  }
+  await callApi("PUT", "queues/exact-empty", { orderingGroup: "exact-empty" });
+  await usePage(await createToken("exact", "read", "exact-old,exact-new,exact-empty"), async (page) => {
+    await waitForHeading(page, "Overview");
+    assert.deepEqual(await page.locator("td:first-child").allInnerTexts(), ["exact-new", "exact-old"]);
+    await page.getByRole("link", { name: "age", exact: true }).click();
+    await waitForHeading(page, "Queues");
+    await page.locator("tbody tr:first-child", { hasText: /^exact-old.*\d (s|min)$/ }).waitFor();
+    await searchText(page, "exact-task");
+    await waitForHeading(page, "exact-task");
+    assert.deepEqual((await page.locator("td:first-child").allInnerTexts()).sort(), ["exact-new", "exact-old"]);
+  });
+});
+
+test("shows whole errors, and says that tasks are listed by partition", async () => {
+  const errors = ["paid", "not paid"].map((suffix) => `${"com.example.BankException: ".repeat(8)}${suffix}`);
+  await createBlockedTasks("verbose", errors, 4);
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "verbose");
+    await clickButton(page, "Retry tasks…");
+    await page.getByRole("button", { name: "Retry 2 tasks" }).waitFor();
+    await saveScreenshot(page, "long-errors");
+    const getClippedWidths = (elements) => elements.map((element) => element.scrollWidth - element.clientWidth);
+    assert.deepEqual(await page.locator(".excerpt").evaluateAll(getClippedWidths), [0, 0, 0, 0]);
+    assert.equal(await page.getByText("Tasks are listed by partition").count(), 1);
+  });
+});
+
+test("finds an account by its scheduled task, and judges times by the broker's clock", async () => {
+  await callApi("PUT", "queues/leases", { orderingGroup: "leases", partitionCount: 4 });
+  const task = { taskKey: "rent-2", orderingKey: "tenant-2", payload: "", scheduleAt: Date.now() + 86_400_000 };
+  await callApi("POST", "queues/leases/tasks", task);
+  await usePage(cluster.adminToken, async (page) => {
+    await page.clock.setSystemTime(Date.now() - 86_400_000);
+    await searchText(page, "tenant-2");
+    await page.getByRole("link", { name: "the scheduled tasks of leases" }).click();
+    await page.getByRole("cell", { name: /^[\d.]+ (s|min)$/ }).waitFor();
+    await page.getByRole("link", { name: "rent-2" }).click();
+    await clickButton(page, "Reschedule");
+    await page.getByLabel("New time in UTC").fill(new Date(Date.now() - 3_600_000).toISOString().slice(0, 16));
+    await clickButton(page.getByRole("dialog"), "Reschedule");
+    await page.getByText("Task rent-2 is due now").waitFor();
+    await waitForHeading(page, "ready");
+  });
+});
+
+test("applies the queue prefix that its filter shows", async () => {
+  for (const queue of ["filter-a", "filter-b1", "filter-b2"])
+    await callApi("PUT", `queues/${queue}`, { orderingGroup: queue });
+  await usePage(cluster.adminToken, async (page) => {
+    await page.goto(`${cluster.origin}/#/search?text=filter-&prefix=filter-b`);
+    await waitForHeading(page, "filter-");
+    assert.deepEqual(await page.locator("td:first-child").allInnerTexts(), ["filter-b1", "filter-b2"]);
+    const queuesLink = page.getByRole("link", { name: "Queues", exact: true });
+    await queuesLink.click();
+    await page.getByLabel("Name prefix").fill("absent");
+    await page.getByText("No queue matches.").waitFor();
+    await queuesLink.click();
+    await page.getByRole("table").waitFor();
+    assert.equal(await page.getByLabel("Name prefix").inputValue(), "");
+  });
+});
+
 test("marks all data as stale while its broker is dead or frozen", async (context) => {
   let fault;
   const proxy = await startProxy(cluster.origin, () => fault);
@@ -549,10 +700,9 @@ test("shows a lost broker, a failed replica and the loss of the store's majority
     await page.getByRole("row", { name: /store-2 unreachable/ }).waitFor();
     await page.getByText("1,024 of 1,024 shards").waitFor();
     await saveScreenshot(page, "cluster");
-    // On a busy machine, the status can also name a slow node.
     assert.match(
-      readFailedStatus(),
-      /DEGRADED: .*broker broker-1 is lost; ([^;]+ is slow \(\w+\); )*store replica store-2 is unreachable/,
+      removeMeasuredSlowFaults(readFailedStatus()),
+      /DEGRADED: (\d+ of 1024 shards are not serving; )?broker broker-1 is lost; store replica store-2 is unreachable$/m,
     );
 
     killNode("store-1");

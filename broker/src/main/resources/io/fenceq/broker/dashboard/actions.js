@@ -1,6 +1,6 @@
 // What an operator can do with one queue, key or task. A change reports its result, and then reloads the page's data.
 
-import { fetchResource, sendChange } from "./api.js";
+import { fetchResource, getBrokerTime, getSessionSignal, sendChange } from "./api.js";
 import {
   closeDialogs,
   createReasonInput,
@@ -72,17 +72,20 @@ function confirmRepair(action, task) {
   const shownSuccessors = {};
   const sendRepair = async (fields) => {
     const cancelsSuccessors = fields.successors === "cancelSuccessors";
+    const scheduleAt = fields.scheduleAt && Date.parse(`${fields.scheduleAt}Z`);
     const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
       ...fields,
       ...(cancelsSuccessors && shownSuccessors),
       action,
-      scheduleAt: fields.scheduleAt && Date.parse(`${fields.scheduleAt}Z`),
+      scheduleAt,
       orderingKey: task.orderingKey,
       expectedTaskId: task.taskId,
       expectedState: task.state,
       expectedAttempt: task.attempt,
       expectedScheduleAt: task.scheduleAt,
     });
+    if (action === "reschedule" && scheduleAt <= getBrokerTime())
+      return `Task ${task.taskKey} is due now, because its new time is in the past.`;
     const successorText = cancelsSuccessors
       ? `, with ${formatTaskCount(shownSuccessors.expectedSuccessorCount, "later")}`
       : "";
@@ -105,7 +108,7 @@ function createTimeInput(millis) {
   const value = new Date(millis).toISOString().slice(0, "YYYY-MM-DDThh:mm".length);
   return createElement(
     "label",
-    "New time in UTC",
+    "New time in UTC (a past time makes the task due at once)",
     createElement("input", { type: "datetime-local", name: "scheduleAt", value, required: "" }),
   );
 }
@@ -195,10 +198,12 @@ function getVariant(action) {
 }
 
 async function runChange(sendRequest) {
+  const session = getSessionSignal();
   showNotice("Sending…");
   try {
     showSuccess(await sendRequest());
   } catch (failure) {
+    if (session.aborted) return;
     showFailure(formatFailure(failure));
   }
   dispatchEvent(new Event("datachange"));

@@ -2,6 +2,10 @@
 
 const TOKEN_ITEM = "fenceq-token";
 const TIMEOUT_MILLIS = 15_000;
+export const DATE_RESOLUTION_MILLIS = 1_000;
+
+let sessionController = new AbortController();
+let clockOffsetMillis = performance.timeOrigin;
 
 export class ApiError extends Error {
   constructor(code, detail) {
@@ -14,9 +18,22 @@ export function getToken() {
   return sessionStorage.getItem(TOKEN_ITEM);
 }
 
+/** Aborts the requests of the previous token, so that no sequence of requests continues with this one. */
 export function setToken(token) {
+  sessionController.abort();
+  sessionController = new AbortController();
   if (token === null) sessionStorage.removeItem(TOKEN_ITEM);
   else sessionStorage.setItem(TOKEN_ITEM, token);
+}
+
+/** Returns a signal that aborts at the next sign-in or sign-out. */
+export function getSessionSignal() {
+  return sessionController.signal;
+}
+
+/** Returns the time by the latest response's Date header, within about a second. The browser's clock may be wrong. */
+export function getBrokerTime() {
+  return performance.now() + clockOffsetMillis;
 }
 
 /** Encodes the parameters that are neither null, undefined nor empty. */
@@ -57,8 +74,10 @@ async function sendRequest(method, segments, query, body) {
       body,
       headers: token === null ? {} : { Authorization: `Bearer ${token}` },
       cache: "no-store",
-      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+      signal: AbortSignal.any([getSessionSignal(), AbortSignal.timeout(TIMEOUT_MILLIS)]),
     });
+    const date = response.headers.get("Date");
+    if (date !== null) clockOffsetMillis = Date.parse(date) + DATE_RESOLUTION_MILLIS / 2 - performance.now();
     const isFromBroker = response.ok || response.headers.get("Content-Type")?.startsWith("application/problem+json");
     if (!isFromBroker) throw new Error(`a proxy returned HTTP status ${response.status}`);
     result = await response.json();

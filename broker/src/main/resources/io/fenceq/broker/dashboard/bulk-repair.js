@@ -1,6 +1,6 @@
 // Retries or redrives the tasks of a queue that match an error filter, page by page.
 
-import { sendChange } from "./api.js";
+import { getSessionSignal, sendChange } from "./api.js";
 import { createReasonInput, formatFailure, showConfirmation, showFailure, showNotice, showSuccess } from "./dialogs.js";
 import { createButton, createElement, createUserText, formatConstant, formatCount, formatTaskCount } from "./dom.js";
 import { isActionAllowed } from "./scope.js";
@@ -26,7 +26,7 @@ export function reportInterruptedRepair() {
   sessionStorage.removeItem(PROGRESS_ITEM);
 }
 
-function isRepairRunning() {
+export function isRepairRunning() {
   return sessionStorage.getItem(PROGRESS_ITEM) !== null;
 }
 
@@ -112,6 +112,7 @@ async function runRepair(queue, fields) {
     (counts.unknown > 0 ? ` Outcome unknown: ${formatCount(counts.unknown)}.` : "");
   const formatInterruption = () =>
     `${formatProgress()} Up to ${PAGE_SIZE} more may have been repaired. Repeat the repair for the rest.`;
+  const session = getSessionSignal();
   let isStopped = false;
   const stopButton = createButton("Stop", () => (isStopped = true));
   try {
@@ -130,10 +131,10 @@ async function runRepair(queue, fields) {
     else if (counts.refused + counts.unknown > 0) showFailure(formatProgress());
     else showSuccess(formatProgress());
   } catch (failure) {
-    showFailure(`The repair was interrupted. ${formatInterruption()} ${formatFailure(failure)}`);
+    if (!session.aborted) showFailure(`The repair was interrupted. ${formatInterruption()} ${formatFailure(failure)}`);
   }
   sessionStorage.removeItem(PROGRESS_ITEM);
-  dispatchEvent(new Event("datachange"));
+  if (!session.aborted) dispatchEvent(new Event("datachange"));
 }
 
 function repairPage(queue, fields, pageToken) {

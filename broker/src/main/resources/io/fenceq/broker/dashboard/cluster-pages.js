@@ -97,7 +97,7 @@ export async function renderOverview({ minutes = "10" }) {
         formatDuration,
       ),
     ),
-    createAttentionCard(leadingQueues),
+    createAttentionCard(leadingQueues, partial),
   ];
 }
 
@@ -106,14 +106,15 @@ async function renderScopedOverview() {
   const orders = ["blockedTasks", "deadLetteredTasks", "unfinishedTasks", "oldestReady"];
   const pages = await Promise.all(orders.map((order) => fetchBacklogs(order, "", "", SCOPED_QUEUES_PER_ORDER)));
   const queuesByName = new Map(pages.flatMap((page) => page.queues).map((queue) => [queue.queue, queue]));
+  const partial = pages.some((page) => page.partial);
   return [
     createHeading(formatScope(), "Overview"),
-    pages.some((page) => page.partial) && createPartialCountWarning(),
-    createAttentionCard([...queuesByName.values()]),
+    partial && createPartialCountWarning(),
+    createAttentionCard([...queuesByName.values()], partial),
   ];
 }
 
-function createAttentionCard(queues) {
+function createAttentionCard(queues, isPartial) {
   const urgentQueues = queues.toSorted(
     (a, b) =>
       b.counts.blocked - a.counts.blocked ||
@@ -124,7 +125,7 @@ function createAttentionCard(queues) {
   return createElement(
     "section.card",
     createElement("div.tabs", createElement("h2", "Queues that need attention"), createSortLinks("")),
-    createBacklogTable(urgentQueues, "No queue has an unfinished task."),
+    createBacklogTable(urgentQueues, `No ${isPartial ? "counted shard" : "queue"} has an unfinished task.`),
   );
 }
 

@@ -58,7 +58,9 @@ export function showFailure(text) {
 }
 
 export function hideNotice() {
-  document.getElementById("notice").hidden = true;
+  const notice = document.getElementById("notice");
+  notice.replaceChildren();
+  notice.hidden = true;
 }
 
 export function formatFailure(failure) {

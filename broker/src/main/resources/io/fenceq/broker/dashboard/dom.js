@@ -24,8 +24,11 @@ function fillElement(element, classNames, content) {
   return element;
 }
 
-/** Makes `current` equal to `next`, and keeps the nodes that match, with their focus, input and selection. */
-export function updateNode(current, next) {
+/**
+ * Makes `current` equal to `next`, and keeps the nodes that match, with their focus and selection. They also keep
+ * their typed text, unless `resetsInputs` is true and it differs by more than surrounding spaces.
+ */
+export function updateNode(current, next, resetsInputs) {
   if (!current.cloneNode(false).isEqualNode(next.cloneNode(false))) {
     current.replaceWith(next);
     return;
@@ -33,10 +36,12 @@ export function updateNode(current, next) {
   for (const name of ["onclick", "oninput", "onsubmit", "onpointermove", "onpointerleave"]) {
     if (name in current) current[name] = next[name];
   }
+  if (resetsInputs && current instanceof HTMLInputElement && current.value.trim() !== next.value)
+    current.value = next.value;
   const currentChildren = [...current.childNodes];
   const nextChildren = [...next.childNodes];
   nextChildren.forEach((child, index) =>
-    index < currentChildren.length ? updateNode(currentChildren[index], child) : current.append(child),
+    index < currentChildren.length ? updateNode(currentChildren[index], child, resetsInputs) : current.append(child),
   );
   currentChildren.slice(nextChildren.length).forEach((child) => child.remove());
 }
@@ -136,6 +141,11 @@ export function createPager(page, parameters, nextPageToken, trailName = "pages"
 /** Returns the token of the shown page, from the route parameter of `createPager`. */
 export function getPageToken(trail = "") {
   return trail.split(" ").at(-1);
+}
+
+/** Returns `emptyListingText` only for the first page: a later one can be empty although the listing is not. */
+export function getEmptyPageText(trail, emptyListingText) {
+  return trail ? "The list now ends before this page. Go to the previous page." : emptyListingText;
 }
 
 export function formatEntries(valuesByName) {

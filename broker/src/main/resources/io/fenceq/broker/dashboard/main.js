@@ -1,9 +1,9 @@
 // Shows the page that the URL's fragment names, and keeps its data current.
 
-import { getToken, setToken } from "./api.js";
-import { reportInterruptedRepair } from "./bulk-repair.js";
+import { getBrokerTime, getToken, setToken } from "./api.js";
+import { isRepairRunning, reportInterruptedRepair } from "./bulk-repair.js";
 import { renderCluster, renderOverview } from "./cluster-pages.js";
-import { closeDialogs, formatFailure } from "./dialogs.js";
+import { closeDialogs, formatFailure, hideNotice, showFailure } from "./dialogs.js";
 import { createBadge, createElement, createUserText, formatRoute, formatTime, updateNode } from "./dom.js";
 import { renderQueue, renderQueues } from "./queue-pages.js";
 import { coversAllQueues, loadPermissions } from "./scope.js";
@@ -32,6 +32,7 @@ let loadCount = 0;
 let refreshTimer;
 let staleTimer;
 let shownPage;
+let shownRoute;
 let loadedAtMillis;
 
 /** A refresh that fails or stalls keeps the data, marked as stale; a navigation that fails does not. */
@@ -39,7 +40,8 @@ async function loadPage(isRefresh) {
   clearTimeout(refreshTimer);
   const loadNumber = ++loadCount;
   const isCurrent = () => loadNumber === loadCount;
-  const [page, query] = location.hash.slice("#/".length).split("?");
+  const route = location.hash;
+  const [page, query] = route.slice("#/".length).split("?");
   const render = RENDERERS_BY_PAGE.get(page) ?? renderOverview;
   for (const link of document.querySelectorAll("header nav a"))
     link.ariaCurrent = link.hash === formatRoute(page === "queue" ? "queues" : page) ? "page" : null;
@@ -65,8 +67,10 @@ async function loadPage(isRefresh) {
     return;
   }
   if (failure === undefined) {
-    showContent(page, content);
-    loadedAtMillis = Date.now();
+    // If the route has changed again, the inputs hold newer text than `content`.
+    showContent(page, content, route !== shownRoute && route === location.hash);
+    shownRoute = route;
+    loadedAtMillis = getBrokerTime();
   } else if (loadedAtMillis === undefined) {
     showContent(page, []);
     showLoadError(formatFailure(failure));
@@ -104,9 +108,9 @@ function showLoadError(text) {
   loadError.hidden = false;
 }
 
-function showContent(page, content) {
+function showContent(page, content, resetsInputs = false) {
   const next = createElement("div.page", content);
-  if (page === shownPage) updateNode(main.firstChild, next);
+  if (page === shownPage) updateNode(main.firstChild, next, resetsInputs);
   else main.replaceChildren(next);
   shownPage = page;
   main.classList.remove("stale");
@@ -117,11 +121,18 @@ function scheduleRefresh() {
   refreshTimer = setTimeout(() => (document.hidden ? scheduleRefresh() : loadPage(true)), REFRESH_MILLIS);
 }
 
+/** Ends the previous token's requests, and removes what its user has entered or been told. */
+function changeSession(token) {
+  setToken(token);
+  hideNotice();
+  searchForm.reset();
+  loadPage(false);
+}
+
 function createSignInForm() {
   const onsubmit = (event) => {
     event.preventDefault();
-    setToken(event.target.elements.token.value.trim());
-    loadPage(false);
+    changeSession(event.target.elements.token.value.trim());
   };
   return createElement(
     "form.card.sign-in",
@@ -153,8 +164,11 @@ searchForm.addEventListener("submit", (event) => {
   else location.hash = route;
 });
 signOutButton.addEventListener("click", () => {
-  setToken(null);
-  loadPage(false);
+  const wasRepairRunning = isRepairRunning();
+  history.replaceState(null, "", formatRoute(""));
+  showContent("sign-in", createSignInForm());
+  changeSession(null);
+  if (wasRepairRunning) showFailure("Signing out stopped a repair, which may be partly applied.");
 });
 addEventListener("keydown", (event) => {
   if (event.key !== "/" || event.target instanceof HTMLInputElement) return;

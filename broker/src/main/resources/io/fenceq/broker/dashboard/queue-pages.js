@@ -20,6 +20,7 @@ import {
   formatEntries,
   formatRoute,
   formatTime,
+  getEmptyPageText,
   getPageToken,
 } from "./dom.js";
 import { countUnfinishedTasks, coversAllQueues, fetchBacklogs, fetchQueues, formatScope } from "./scope.js";
@@ -54,15 +55,16 @@ const SCHEDULE_COLUMN = {
   isNumeric: true,
   render: (task) => task.scheduleAt && formatTime(task.scheduleAt),
 };
+const PARTITION_COLUMN = { title: "Partition", isNumeric: true, render: (task) => task.partition };
 const QUEUE_NAME_COLUMN = {
   title: "Queue",
   render: ({ queue, paused }) => [createLink("queue", { queue }, queue), paused && createBadge("paused")],
 };
 
-export function createQueueTable(queues) {
+export function createQueueTable(queues, emptyText) {
   const groupColumn = { title: "Ordering group", render: (queue) => queue.orderingGroup };
   const columns = [QUEUE_NAME_COLUMN, groupColumn, ...createCountColumns([...LISTED_STATES, "completed"])];
-  return createTable(columns, queues, "No queue matches.");
+  return createTable(columns, queues, emptyText);
 }
 
 export function createBacklogTable(queues, emptyText) {
@@ -117,7 +119,12 @@ export async function renderQueues(parameters) {
     createElement(
       "section.card",
       createElement("div.tabs", createSortLinks(prefix, sortBy)),
-      sortBy ? createBacklogTable(page.queues, "No queue has such a task.") : createQueueTable(page.queues),
+      sortBy
+        ? createBacklogTable(
+            page.queues,
+            getEmptyPageText(pages, `No ${page.partial ? "counted shard" : "queue"} has such a task.`),
+          )
+        : createQueueTable(page.queues, getEmptyPageText(pages, "No queue matches.")),
       page.truncated && createElement("p.empty", "The ranking ends here. Filter by a prefix to see other queues."),
       createPager("queues", parameters, page.nextPageToken),
     ),
@@ -142,6 +149,9 @@ export async function renderQueue(parameters, isCurrent) {
     queue.counts[state] === 0 ? { tasks: [] } : fetchTasks(name, state, getPageToken(parameters.pages)),
     queue.rateLimit && replaceErrors(fetchResource(["rate-limits", queue.rateLimit]), ["PERMISSION_DENIED"]),
   ]);
+  // A complete listing is newer than the count, which workers may have changed since.
+  if (!parameters.pages && !page.nextPageToken) queue.counts[state] = page.tasks.length;
+  const isPartitioned = queue.partitionCount > 1;
   const tabs = LISTED_STATES.map((tabState) =>
     createElement(
       "a",
@@ -162,10 +172,13 @@ export async function renderQueue(parameters, isCurrent) {
     createElement(
       "section.card",
       createElement("div.tabs", createElement("nav", tabs), createBulkRepairButton(name, state, queue.counts[state])),
+      isPartitioned &&
+        page.tasks.length > 0 &&
+        createElement("p.muted.caption", "Tasks are listed by partition, so the oldest need not be the first."),
       createTable(
-        state === "scheduled" ? [...TASK_COLUMNS, SCHEDULE_COLUMN] : TASK_COLUMNS,
+        [...TASK_COLUMNS, state === "scheduled" && SCHEDULE_COLUMN, isPartitioned && PARTITION_COLUMN].filter(Boolean),
         page.tasks,
-        `No task is ${formatConstant(state)}.`,
+        getEmptyPageText(parameters.pages, `No task is ${formatConstant(state)}.`),
       ),
       createPager("queue", { ...parameters, state }, page.nextPageToken),
     ),

@@ -52,16 +52,10 @@ export async function fetchQueues(prefix, pageToken, pageSize) {
 
 /** Returns one page by a figure, highest first. Its token is the number of queues before it. */
 export async function fetchBacklogs(sortBy, prefix, pageToken, pageSize) {
-  const scope = narrowScope(prefix);
   const endRank = Math.min(MAX_RANK, Number(pageToken) + pageSize);
-  const [namedQueues, ...pages] = await Promise.all([
-    fetchNamedQueues(scope.names),
-    ...scope.prefixes.map((stem) => fetchResource(["backlogs"], { sortBy, prefix: stem, pageSize: endRank })),
-  ]);
+  const pages = await fetchInScope("backlogs", prefix, { sortBy, pageSize: endRank });
   const getScore = SCORES_BY_ORDER[sortBy];
-  const queues = [...namedQueues, ...pages.flatMap((page) => page.queues)].sort(
-    (a, b) => getScore(b) - getScore(a) || compareNames(a, b),
-  );
+  const queues = pages.flatMap((page) => page.queues).sort((a, b) => getScore(b) - getScore(a) || compareNames(a, b));
   const hasMore = queues.length > endRank || pages.some((page) => page.nextPageToken || page.truncated);
   return {
     queues: queues.slice(Number(pageToken), endRank),
@@ -72,11 +66,7 @@ export async function fetchBacklogs(sortBy, prefix, pageToken, pageSize) {
 }
 
 export async function searchKey(text, prefix) {
-  const scope = narrowScope(prefix);
-  const results = await Promise.all([
-    ...scope.prefixes.map((stem) => fetchResource(["search"], { text, prefix: stem })),
-    ...(await fetchNamedQueues(scope.names)).map((queue) => searchNamedQueue(queue, text)),
-  ]);
+  const results = await fetchInScope("search", prefix, { text });
   const keysByGroup = new Map(results.flatMap((result) => result.orderingKeys).map((key) => [key.orderingGroup, key]));
   return {
     orderingKeys: [...keysByGroup.values()],
@@ -85,15 +75,11 @@ export async function searchKey(text, prefix) {
   };
 }
 
-/** The search API takes only prefixes. This misses a task key that has an ordering key in a partitioned queue. */
-async function searchNamedQueue({ queue, orderingGroup }, text) {
-  const [task, key, history] = await Promise.all([
-    replaceErrors(fetchResource(["queues", queue, "tasks", text]), ["TASK_NOT_FOUND"]),
-    replaceErrors(fetchResource(["queues", queue, "keys", text], { pageSize: 1 }), ["PERMISSION_DENIED"]),
-    replaceErrors(fetchResource(["queues", queue, "keys", text, "history"], { pageSize: 1 }), ["PERMISSION_DENIED"]),
-  ]);
-  const isKnownKey = key?.currentTask || key?.paused || history?.entries.length > 0;
-  return { tasks: task ? [task] : [], orderingKeys: isKnownKey ? [{ queue, orderingGroup }] : [] };
+/** Fetches `resource` once for each prefix and each name that the token covers within `prefix`. */
+function fetchInScope(resource, prefix, parameters) {
+  const { prefixes, names } = narrowScope(prefix);
+  const filters = [...prefixes.map((stem) => ({ prefix: stem })), ...names.map((queue) => ({ queue }))];
+  return Promise.all(filters.map((filter) => fetchResource([resource], { ...parameters, ...filter })));
 }
 
 async function fetchNamedQueues(names) {

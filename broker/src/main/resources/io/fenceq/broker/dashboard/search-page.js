@@ -1,5 +1,6 @@
 // Finds a text as an ordering key, a task key or the start of a queue's name. A single match opens at once.
 
+import { getBrokerTime } from "./api.js";
 import {
   createCard,
   createElement,
@@ -12,7 +13,8 @@ import {
 } from "./dom.js";
 import { createQueueTable } from "./queue-pages.js";
 import { fetchQueues, searchKey } from "./scope.js";
-import { QUEUE_COLUMN, TASK_COLUMNS, getTaskParameters } from "./task-pages.js";
+import { getTaskParameters } from "./task-lookup.js";
+import { QUEUE_COLUMN, TASK_COLUMNS } from "./task-pages.js";
 
 const SURROUNDING_SPACES = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
 const MAX_SHOWN_QUEUES = 50;
@@ -48,7 +50,7 @@ export async function renderSearch({ text: enteredText = "", prefix = "" }, isCu
     : "Nothing matches. A key must match exactly, and a finished task is found only within its retention.";
   return [
     createHeading(
-      `${truncated ? "The first matches" : "Matches"} at ${formatTime(Date.now())} of`,
+      `${truncated ? "The first matches" : "Matches"} at ${formatTime(getBrokerTime())} of`,
       createUserText(text),
       createElement("form", { onsubmit }, prefixInput),
     ),
@@ -61,9 +63,10 @@ export async function renderSearch({ text: enteredText = "", prefix = "" }, isCu
 
 /** A key may begin or end with a space, so pasted spaces are removed only if the exact text matches nothing. */
 async function findMatches(text, prefix) {
+  const [shorterPrefix, longerPrefix] = [text, prefix].sort((a, b) => a.length - b.length);
   const [keys, { queues, nextPageToken }] = await Promise.all([
     searchKey(text, prefix),
-    fetchQueues(text, "", MAX_SHOWN_QUEUES),
+    longerPrefix.startsWith(shorterPrefix) ? fetchQueues(longerPrefix, "", MAX_SHOWN_QUEUES) : { queues: [] },
   ]);
   const trimmedText = text.replace(SURROUNDING_SPACES, "");
   const isEmpty = keys.orderingKeys.length + keys.tasks.length + queues.length === 0;

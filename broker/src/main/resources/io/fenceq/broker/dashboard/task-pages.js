@@ -1,7 +1,7 @@
 // The pages of an ordering key and of a task.
 
 import { createPauseButton, createTaskButtons } from "./actions.js";
-import { fetchResource } from "./api.js";
+import { DATE_RESOLUTION_MILLIS, fetchResource, getBrokerTime } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -16,10 +16,11 @@ import {
   formatDuration,
   formatRoute,
   formatTime,
+  getEmptyPageText,
   getPageToken,
 } from "./dom.js";
-import { searchKey } from "./scope.js";
 import { findLastError } from "./task-errors.js";
+import { fetchTask, getTaskParameters } from "./task-lookup.js";
 
 const PAGE_SIZE = 25;
 const DAY_MILLIS = 86_400_000;
@@ -30,7 +31,7 @@ const STATE_COLUMN = { title: "State", render: (task) => createBadge(task.state)
 const AGE_COLUMN = {
   title: "Age",
   isNumeric: true,
-  render: (task) => (task.enqueuedAt ? formatDuration(Date.now() - task.enqueuedAt) : ""),
+  render: (task) => (task.enqueuedAt ? formatAge(getBrokerTime() - task.enqueuedAt) : ""),
 };
 
 export const TASK_COLUMNS = [
@@ -65,7 +66,12 @@ export async function renderKey(parameters) {
       heading,
       createElement(
         "section.card",
-        createElement("p.empty", "The key has no unfinished task. A scheduled task appears here once it is due."),
+        createElement(
+          "p.empty",
+          "The key has no unfinished task. A scheduled task appears here once it is due; until then, see ",
+          createLink("queue", { queue, state: "scheduled" }, `the scheduled tasks of ${queue}`),
+          ".",
+        ),
       ),
       keyHistory,
     ];
@@ -140,13 +146,18 @@ async function renderKeyHistory(segments, parameters) {
       createElement("h2", "Finished tasks"),
       createElement("form.actions", { onsubmit }, dayInput, createElement("button", "Show day")),
     ),
-    createTable(columns, page.entries, `No retained task has finished${day && ` on ${day} (UTC)`}.`),
+    createTable(
+      columns,
+      page.entries,
+      getEmptyPageText(historyPages, `No retained task has finished${day && ` on ${day} (UTC)`}.`),
+    ),
     createPager("key", parameters, page.nextPageToken, "historyPages"),
   );
 }
 
-export async function renderTask({ queue = "", taskKey = "", orderingKey }) {
-  const task = await fetchTask(queue, taskKey, orderingKey);
+export async function renderTask(parameters) {
+  const { queue, orderingKey } = parameters;
+  const task = await fetchTask(parameters);
   const details = createDescriptionList({
     Queue: QUEUE_COLUMN.render(task),
     "Ordering key": createKeyLink({ queue, orderingKey: task.orderingKey ?? orderingKey }),
@@ -166,20 +177,8 @@ export async function renderTask({ queue = "", taskKey = "", orderingKey }) {
   ];
 }
 
-/** A finished task does not retain its ordering key, without which only a search finds its partition. */
-async function fetchTask(queue, taskKey, orderingKey) {
-  try {
-    return await fetchResource(["queues", queue, "tasks", taskKey], { orderingKey });
-  } catch (failure) {
-    if (failure.code !== "TASK_NOT_FOUND" || orderingKey !== undefined) throw failure;
-    const task = (await searchKey(taskKey, queue)).tasks.find((match) => match.queue === queue);
-    if (task === undefined) throw failure;
-    return task;
-  }
-}
-
-export function getTaskParameters({ queue, taskKey, orderingKey }) {
-  return { queue, taskKey, orderingKey };
+function formatAge(millis) {
+  return millis < DATE_RESOLUTION_MILLIS ? `< ${formatDuration(DATE_RESOLUTION_MILLIS)}` : formatDuration(millis);
 }
 
 function createTaskLink(task) {

@@ -83,6 +83,7 @@ public final class BacklogSum {
         Tally tally = isPartitioned
                 ? talliesByQueue.computeIfAbsent(partition.getQueueName(), Tally::new)
                 : new Tally(partition.getQueueName());
+        tally.isPartitioned = isPartitioned;
         if (isPartitioned) tally.countPartition(partition);
         tally.isPaused = partition.isPaused();
         tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getRecentFailureCount());
@@ -165,7 +166,7 @@ public final class BacklogSum {
 
         void offerQueue(Tally tally) {
             if (!tally.queue.startsWith(query.getPrefix())) return;
-            for (Ranking ranking : tally.coverage != null ? partRankings : wholeRankings) ranking.offerQueue(tally);
+            for (Ranking ranking : tally.isPartitioned ? partRankings : wholeRankings) ranking.offerQueue(tally);
         }
 
         /** A queue that is only named by the query has the rank 0. */
@@ -222,6 +223,7 @@ public final class BacklogSum {
         long oldestReadyMillis;
         int recentFailureCount;
         boolean isPaused;
+        boolean isPartitioned;
         int countedPartitionCount;
 
         /** Of a partitioned queue. Its count of counted partitions is in {@link #countedPartitionCount}. */

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -429,6 +430,25 @@ final class GroupStateMachineTest {
                             Files.readString(database.resolve("CURRENT")).strip()),
                     20);
             assertThrows(IOException.class, () -> replica.getMachine().saveCheckpoint(directory.resolve("second")));
+        }
+    }
+
+    @Test
+    void refusesAnArchiveIndexOfAnotherState() throws IOException {
+        try (TestReplica replica = new TestReplica(directory.resolve("own"), SMALL_BUDGET_BYTES);
+                TestReplica other = new TestReplica(directory.resolve("other"), SMALL_BUDGET_BYTES)) {
+            putRows(replica, ARCHIVED, 0, 1, 200);
+            putRows(other, ARCHIVED, 1, 2, 200);
+            replica.flushState();
+            other.flushState();
+            Path index = findFile(replica.getStateDirectory().resolve("current"), "*.index");
+            Files.copy(
+                    findFile(other.getStateDirectory().resolve("current"), "*.index"),
+                    index,
+                    StandardCopyOption.REPLACE_EXISTING);
+
+            IOException error = assertThrows(IOException.class, replica::restart);
+            assertTrue(error.getMessage().contains(index.toString()), error.getMessage());
         }
     }
 

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -75,9 +74,16 @@ public final class Archive implements Closeable {
     public Archive(Path directory, byte[] manifest, Host host) throws IOException {
         this.directory = directory;
         this.host = host;
-        Set<String> names =
-                ImmutableSet.copyOf(new String(manifest, UTF_8).lines().iterator());
-        for (String name : names) references.add(openFile(directory.resolve(name)));
+        Set<String> names = new HashSet<>();
+        for (String line : new String(manifest, UTF_8).lines().toList()) {
+            String name = removeFingerprints(line);
+            ArchiveFile file = openFile(directory.resolve(name));
+            if (!line.equals(name) && !line.equals(formatManifestLine(file))) {
+                throw new IOException(file.path + " is corrupt or has been replaced by another file");
+            }
+            names.add(name);
+            references.add(file);
+        }
         view = new ArchiveView(references);
         try (var paths = Files.newDirectoryStream(directory, Archive::isArchiveFile)) {
             for (Path path : paths) {
@@ -85,6 +91,15 @@ public final class Archive implements Closeable {
                 if (!names.contains(String.valueOf(path.getFileName()))) Files.delete(path);
             }
         }
+    }
+
+    /** Returns {@code manifest} as releases up to 0.4.0 read and write it. */
+    public static String removeFingerprints(String manifest) {
+        return manifest.replaceAll(" .*", "");
+    }
+
+    private static String formatManifestLine(ArchiveFile file) {
+        return file.path.getFileName() + " " + file.fingerprint;
     }
 
     /** Checks every block of {@code path} if it is a file of an archive. */
@@ -203,9 +218,7 @@ public final class Archive implements Closeable {
         removed.forEach(files::remove);
         files.addAll(added);
         added.forEach(file -> writtenBytes.add(file.sizeBytes));
-        String manifest = files.stream()
-                .map(file -> String.valueOf(file.path.getFileName()))
-                .collect(Collectors.joining("\n"));
+        String manifest = files.stream().map(Archive::formatManifestLine).collect(Collectors.joining("\n"));
         synchronized (this) {
             references.addAll(added);
             for (List<ArchiveFile> checkpointFiles : checkpoints) {

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state.archive;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,14 +12,26 @@ import java.util.zip.CRC32C;
 abstract class ArchiveFile {
     static final int CHECKSUM_BYTES = Integer.BYTES;
 
+    private static final int FINGERPRINT_BYTES = 4096;
+
     final Path path;
     final long sizeBytes;
+    /** A hash of the first and last bytes, which include the footer's checksum. */
+    final long fingerprint;
+
     private final FileChannel channel;
 
     ArchiveFile(Path path) throws IOException {
         this.path = path;
         channel = FileChannel.open(path, StandardOpenOption.READ);
         sizeBytes = channel.size();
+        int length = (int) Math.min(sizeBytes, FINGERPRINT_BYTES);
+        fingerprint = Hashing.farmHashFingerprint64()
+                .newHasher()
+                .putBytes(readBytes(0, length))
+                .putBytes(readBytes(sizeBytes - length, length))
+                .hash()
+                .asLong();
     }
 
     /** Reads every block, and throws if one is corrupt. */

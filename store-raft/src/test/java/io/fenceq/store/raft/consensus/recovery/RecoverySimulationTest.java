@@ -10,6 +10,7 @@ import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.store.raft.consensus.common.IoAction;
 import io.fenceq.store.raft.consensus.common.Positions;
+import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -61,20 +62,31 @@ final class RecoverySimulationTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void losesNothingWhileLogsLoseTheirLastEntries(int nodeCount) {
-        runSeeds(List.of("a", "b", "c", "d", "e").subList(0, nodeCount), () -> {
-            for (int count = 0; count < FAULT_COUNT; count++) {
-                injectFault();
-                if (nodeCount > 3 && random.nextInt(3) == 0) requestChange();
-                String name = chooseName();
-                if (random.nextInt(4) > 0 || !isLossTolerated(name)) continue;
-                simulation.crashNode(name);
-                ModelDisk disk = simulation.disksByName.get(name);
-                disk.truncateAfter(Math.max(0, disk.durableIndex - random.nextInt(20)));
-                disk.votes.markAsSuspect();
-                simulation.startNode(name);
-            }
-            assertRecovers();
-        });
+        runSeeds(List.of("a", "b", "c", "d", "e").subList(0, nodeCount), this::shortenLogsAmongFaults);
+    }
+
+    /** Only the removed leader has the last entry of the change, and a suspect replica takes that entry as its floor. */
+    @Test
+    void knownIssueElectsALeaderAfterADiskIsLostWhileTheLeaderRemovesItself() {
+        simulation = new RecoverySimulation(465, List.of("a", "b", "c", "d", "e"));
+        random = simulation.random;
+        assertDoesNotThrow(this::assertRecovers);
+        KnownIssue.expectFailure("no recovery", this::shortenLogsAmongFaults);
+    }
+
+    private void shortenLogsAmongFaults() throws IOException {
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            injectFault();
+            if (simulation.names.size() > 3 && random.nextInt(3) == 0) requestChange();
+            String name = chooseName();
+            if (random.nextInt(4) > 0 || !isLossTolerated(name)) continue;
+            simulation.crashNode(name);
+            ModelDisk disk = simulation.disksByName.get(name);
+            disk.truncateAfter(Math.max(0, disk.durableIndex - random.nextInt(20)));
+            disk.votes.markAsSuspect();
+            simulation.startNode(name);
+        }
+        assertRecovers();
     }
 
     @Test

@@ -56,6 +56,19 @@ class SqsDeadLetterTest extends SqsTestBase {
     }
 
     @Test
+    void deliversAMessageWhoseCopyIsRefusedForLackOfDiskSpace() {
+        createQueues("full");
+        sendMessage(source, "a", "1", "charge");
+        changeVisibility(source, receiveMessage(source, "charge"), 0);
+        cluster.setSpaceLow(true);
+        try {
+            receiveMessage(source, "charge");
+        } finally {
+            cluster.setSpaceLow(false);
+        }
+    }
+
+    @Test
     void repeatsAReceiveThatAlsoMovedAMessage() {
         createQueues("repeated");
         sendMessage(source, "a", "1", "poison");

@@ -3,9 +3,11 @@ package io.fenceq.compatibility;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
 import io.fenceq.broker.Broker;
 import io.fenceq.broker.config.BrokerConfig;
 import io.fenceq.broker.config.BrokerSecurity;
+import io.fenceq.store.Store;
 import io.fenceq.store.memory.InMemoryCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,6 +29,7 @@ final class TestCluster implements AutoCloseable {
     private final BrokerSecurity security;
     private Broker broker;
     private int brokerCount;
+    private volatile boolean isSpaceLow;
 
     TestCluster(BrokerSecurity security) throws Exception {
         this.security = security;
@@ -64,11 +67,22 @@ final class TestCluster implements AutoCloseable {
         return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 
+    void setSpaceLow(boolean isSpaceLow) {
+        this.isSpaceLow = isSpaceLow;
+    }
+
+    private Store wrapStore(Store connection) {
+        return Reflection.newProxy(
+                Store.class,
+                (proxy, method, arguments) ->
+                        method.getName().equals("isSpaceLow") ? isSpaceLow : method.invoke(connection, arguments));
+    }
+
     private void startBroker() throws Exception {
         broker = Broker.start(
                 new BrokerConfig("broker-" + brokerCount++, "127.0.0.1:0", "127.0.0.1:0", null, 2, 64 << 20),
                 security,
-                eventLoop -> CompletableFuture.completedFuture(store.connect(eventLoop)),
+                eventLoop -> CompletableFuture.completedFuture(wrapStore(store.connect(eventLoop))),
                 fatalError::set);
         waitUntil(() -> sendRequest("GET", "/readyz", "").statusCode() == 200);
     }

@@ -511,7 +511,7 @@ test("opens each account's own task when several accounts use one task key", asy
   const { tasks } = await callApi("GET", "search?text=monthly-fee");
   await usePage(cluster.adminToken, async (page) => {
     await searchText(page, "monthly-fee");
-    await page.getByRole("heading", { name: "Tasks" }).waitFor();
+    await waitForHeading(page, "monthly-fee");
     const urls = await page.locator('a[href^="#/task"]').evaluateAll((links) => links.map((link) => link.href));
     const shownPartitions = [];
     for (const url of urls) {

@@ -18,4 +18,10 @@ public record MembershipView(long version, List<Member> members) {
     public static int getHeartbeatFactor(int memberCount) {
         return 1 + memberCount / MEMBERS_PER_INTERVAL;
     }
+
+    /** Returns whether another process has the name of {@code member}. */
+    public boolean hasOtherIncarnation(Member member) {
+        return members.stream()
+                .anyMatch(other -> other.name().equals(member.name()) && other.incarnation() != member.incarnation());
+    }
 }

@@ -53,8 +53,9 @@ public interface Store extends AutoCloseable {
     }
 
     /**
-     * Adds, updates or refreshes {@code member}, which replaces any other incarnation of its name. The member is removed
-     * when its connection closes or its heartbeats stop. Calls {@code callback} at most once, with a view that was
+     * Adds, updates or refreshes {@code member}, which is removed when its connection closes or its heartbeats stop.
+     * A new process replaces any other incarnation of its name, which then only receives views until the name is free.
+     * Calls {@code callback} at most once, with a view that was
      * current after this call began; an unchanged view costs no transfer. A store may ignore the heartbeats of a removed
      * member until the view listener has received a view without it.
      */

@@ -52,7 +52,9 @@ public final class InMemoryCluster {
 
     private synchronized MembershipView registerMember(Member member, Connection connection) {
         long nowNanos = System.nanoTime();
-        registrationsByName.put(member.name(), new Registration(member, connection, nowNanos));
+        if (!connection.hasSentHeartbeat || !view.hasOtherIncarnation(member))
+            registrationsByName.put(member.name(), new Registration(member, connection, nowNanos));
+        connection.hasSentHeartbeat = true;
         registrationsByName.values().removeIf(other -> nowNanos - other.heartbeatNanos() > MEMBER_TIMEOUT.toNanos());
         publishView();
         return view;
@@ -80,6 +82,7 @@ public final class InMemoryCluster {
     private final class Connection implements Store {
         private final Executor storeThread;
         private Consumer<MembershipView> viewListener = unused -> {};
+        private boolean hasSentHeartbeat;
 
         Connection(Executor storeThread) {
             this.storeThread = storeThread;

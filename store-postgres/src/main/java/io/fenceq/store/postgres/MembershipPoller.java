@@ -63,6 +63,7 @@ final class MembershipPoller {
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());
     private final Map<StoredHeartbeat, Long> firstSeenNanosByHeartbeat = new HashMap<>();
+    private boolean hasWrittenHeartbeat;
 
     MembershipPoller(Executor storeThread) {
         this.storeThread = storeThread;
@@ -99,7 +100,7 @@ final class MembershipPoller {
             boolean isGraceOver = polledAtNanos - graceStartNanos >= SILENCE_TIMEOUT_NANOS;
             updateMembership(
                     session,
-                    heartbeat == null ? null : heartbeat.member(),
+                    heartbeat == null || isReplaced(heartbeat.member()) ? null : heartbeat.member(),
                     sessionKey,
                     isGraceOver && System.nanoTime() - polledAtNanos < MAX_POLL_GAP_NANOS);
             // A copy of a database lists the brokers of the original, which would accept this broker's requests.
@@ -113,6 +114,11 @@ final class MembershipPoller {
             else if (isGraceOver && removeSilentMembers(session, polledAtNanos) && refreshView(session))
                 deliverView(listener);
         }
+    }
+
+    /** Two live processes with one name would otherwise replace each other with every heartbeat. */
+    private boolean isReplaced(Member member) {
+        return hasWrittenHeartbeat && view.hasOtherIncarnation(member);
     }
 
     private static boolean hasDisconnectedMember(Session session, long ownSessionKey) throws SQLException {
@@ -151,6 +157,7 @@ final class MembershipPoller {
                 removesDisconnectedMembers ? Long.MAX_VALUE : 0L,
                 POLL_INTERVAL_MICROS / 2,
                 Long.MAX_VALUE);
+        hasWrittenHeartbeat |= member != null;
     }
 
     /** Returns whether the view has changed. */

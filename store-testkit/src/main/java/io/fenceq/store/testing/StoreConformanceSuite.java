@@ -261,6 +261,28 @@ public abstract class StoreConformanceSuite {
     }
 
     @Test
+    final void readmitsReplacedIncarnationOnlyWhenItsNameIsFree() throws Exception {
+        Member replaced = createMember("duplicate", 1, false);
+        Member successor = createMember("duplicate", 2, false);
+        List<MembershipView> pushedViews = new CopyOnWriteArrayList<>();
+        store.setViewListener(pushedViews::add);
+        // A stall of this process expires the successor, which frees the name. The sequence then starts again.
+        for (int attempt = 1; ; attempt++) {
+            store.sendHeartbeatsUntil(replaced, view -> view.members().contains(replaced));
+            try (BlockingStore other = openConnection()) {
+                long version = other.sendHeartbeatsUntil(
+                                successor, view -> view.members().contains(successor))
+                        .version();
+                BlockingStore.retryUntil(
+                        () -> pushedViews, views -> views.stream().anyMatch(view -> view.version() >= version));
+                if (store.sendHeartbeatsUntil(replaced, view -> true).members().contains(successor)) break;
+            }
+            assertTrue(attempt < 5, "the replaced incarnation took its name back");
+        }
+        store.sendHeartbeatsUntil(replaced, view -> view.members().contains(replaced));
+    }
+
+    @Test
     final void pushesViewWithoutMemberWhoseConnectionClosed() throws Exception {
         Member observer = createMember("observer", 1, false);
         Member closed = createMember("closed", 1, false);

@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
  * @param viewVersion the version of the sender's view, or 0
  * @param viewDigest the digest of that view's members; see {@link Members#computeDigest}
  * @param isViewOutdated whether the sender missed an update, and cannot apply further deltas
- * @param isInView whether the sender's view includes the sender
+ * @param isInView whether the sender's view includes the sender's name
  */
 public record Heartbeat(
         Member member,

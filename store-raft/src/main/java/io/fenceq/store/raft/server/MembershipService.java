@@ -83,6 +83,8 @@ final class MembershipService implements MemberRegistry.Listener {
     /** @throws IllegalArgumentException if the member would exceed {@link MemberRegistry#MAX_MEMBERS} */
     void handleHeartbeat(Subscriber subscriber, long requestId, Heartbeat heartbeat, long nowMillis) {
         if (mustLearnOfRemoval(heartbeat)) removedSenders.add(subscriber);
+        else if (isReplaced(heartbeat))
+            addPendingHeartbeat(new Registration(subscriber, requestId, heartbeat, nowMillis, nowMillis));
         else addPendingHeartbeat(registry.recordHeartbeat(subscriber, requestId, heartbeat, nowMillis));
     }
 
@@ -140,6 +142,17 @@ final class MembershipService implements MemberRegistry.Listener {
                 && heartbeat.viewVersion() < publishedVersion
                 && !registry.getRegistrations().isEmpty()
                 && registry.findRegistration(heartbeat.member().name()) == null;
+    }
+
+    /**
+     * Only a process that has not seen its name in a view replaces another incarnation. Two live processes would otherwise
+     * replace each other with every heartbeat. The replaced one still receives views.
+     */
+    private boolean isReplaced(Heartbeat heartbeat) {
+        Registration current = registry.findRegistration(heartbeat.member().name());
+        return heartbeat.isInView()
+                && current != null
+                && current.getMember().incarnation() != heartbeat.member().incarnation();
     }
 
     private void addPendingHeartbeat(Registration registration) {

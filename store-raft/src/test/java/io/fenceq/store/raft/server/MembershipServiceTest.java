@@ -3,7 +3,6 @@ package io.fenceq.store.raft.server;
 import static io.fenceq.store.raft.consensus.AdaptiveTimeout.MIN_HOLD_MILLIS;
 import static io.fenceq.store.raft.rpc.Heartbeat.SILENCE_TIMEOUT_MILLIS;
 import static io.fenceq.store.raft.server.MemberRegistry.SHORT_TIMEOUT_MILLIS;
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -223,13 +222,20 @@ class MembershipServiceTest {
         advanceTime(HEARTBEAT_INTERVAL_MILLIS, first, duplicate);
         assertEquals(List.of(duplicate.member), first.getLastUpdate().updatedMembers());
         first.updates.clear();
+        second.isInView = true;
+        duplicate.isInView = true;
 
         for (int round = 0; round < 10; round++) {
             advanceTime(HEARTBEAT_INTERVAL_MILLIS / 2, first, second);
             advanceTime(HEARTBEAT_INTERVAL_MILLIS / 2, duplicate);
         }
 
-        expectFailure("view changes", () -> assertEquals(0, first.updates.size(), "view changes"));
+        assertEquals(0, first.updates.size(), "view changes");
+
+        service.handleDisconnect(duplicate, nowMillis);
+        second.isInView = false;
+        advanceTime(HEARTBEAT_INTERVAL_MILLIS, first, second);
+        assertEquals(List.of(second.member), first.getLastUpdate().updatedMembers());
     }
 
     @Test
@@ -361,7 +367,7 @@ class MembershipServiceTest {
                         ViewUpdate.EMPTY_DIGEST,
                         broker.viewMemberCount,
                         false,
-                        false),
+                        broker.isInView),
                 nowMillis);
     }
 
@@ -370,6 +376,7 @@ class MembershipServiceTest {
         final List<ViewUpdate> updates = new ArrayList<>();
         int confirmationCount;
         int viewMemberCount;
+        boolean isInView;
 
         Broker(String name) {
             this(name, 1);

@@ -182,7 +182,7 @@ public final class StoreNode implements AutoCloseable {
                 .mapToObj(group -> createReplica(group, consensus, states.get(group)))
                 .toList();
         Host host = new Host(options, consensus, states, directory, health);
-        StoreServer server = addResource(new StoreServer(eventLoop, host, groups, options.writeTimeouts()));
+        StoreServer server = addResource(new StoreServer(eventLoop, security, host, groups, options.writeTimeouts()));
         addResource(TransportServer.bind(
                 eventLoop,
                 security,

@@ -2,7 +2,6 @@ package io.fenceq.store.raft;
 
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Handshake;
-import io.fenceq.transport.Purpose;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -48,7 +47,8 @@ final class ClientFilterProxy implements AutoCloseable {
         try (source;
                 Socket node = new Socket(InetAddress.getLoopbackAddress(), nodePort)) {
             byte[] handshake = Handshake.readFrame(source.getInputStream());
-            boolean isClient = Handshake.decodeFrame(handshake).purpose() == Purpose.STORE_CLIENT;
+            boolean isClient = !StoreCluster.NODE_NAMES.contains(
+                    Handshake.decodeFrame(handshake).nodeName());
             node.getOutputStream().write(handshake);
             startTask(() -> copyBytes(node, source, isClient));
             return copyBytes(source, node, isClient);

@@ -2,11 +2,11 @@ package io.fenceq.store.raft;
 
 import static io.fenceq.store.raft.StoreCluster.NODE_NAMES;
 import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.fenceq.store.Member;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
@@ -18,7 +18,6 @@ import io.fenceq.transport.TransportSecurity;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,15 +47,33 @@ class UnreachableLeaderTest {
 
             proxies.get(leaderIndex).setDroppingClients(true);
 
-            // Each read times out after 3 s.
-            List<ReadOperation> scan = List.of(new ReadOperation.Scan(0, 1, 0, new byte[0], new byte[] {1}, 1, 1));
-            boolean isServed = IntStream.range(0, 4)
-                    .anyMatch(attempt -> !store.readOnce(scan).contains(ReadResult.UNAVAILABLE));
-            assumeTrue(findLeaderIndex() == leaderIndex, "an election has ended the fault");
-            expectFailure("no read was served", () -> assertTrue(isServed, "no read was served"));
+            assertStoreServes(store, 1);
+            // A broker that starts during the fault has never had a direct connection.
+            try (var newStore = new BlockingStore(cluster.connect(), cluster.clientLoop)) {
+                assertStoreServes(newStore, 2);
+            }
+            // One of these followers is the current relay.
+            for (int offset = 1; offset <= 2; offset++) {
+                ClientFilterProxy follower = proxies.get((leaderIndex + offset) % NODE_NAMES.size());
+                follower.setDroppingClients(true);
+                assertStoreServes(store, 2 + offset);
+                follower.setDroppingClients(false);
+            }
+            proxies.get(leaderIndex).setDroppingClients(false);
+            assertStoreServes(store, 5);
         } finally {
             for (ClientFilterProxy proxy : proxies) proxy.close();
         }
+    }
+
+    private static void assertStoreServes(BlockingStore store, long sequence) {
+        var commit = new WriteOperation.Commit(0, 1, 1, sequence, 0, new Mutations.Builder().build());
+        assertEquals(new WriteResult.Committed(sequence), store.write(commit));
+        assertInstanceOf(
+                ReadResult.Rows.class,
+                store.read(new ReadOperation.Scan(0, 1, sequence, new byte[0], new byte[] {1}, 1, 1)));
+        var member = new Member("broker-" + sequence, sequence, "127.0.0.1:1", "127.0.0.1:2", false);
+        store.sendHeartbeatsUntil(member, view -> view.members().contains(member));
     }
 
     private int findLeaderIndex() throws Exception {

@@ -32,6 +32,7 @@ final class LeaderRouter {
     private record Leader(NodeConnection node, long term) {}
 
     private final Map<String, NodeConnection> nodeByAddress = new HashMap<>();
+    private final RelayedConnections relays = new RelayedConnections(nodeByAddress);
     private final Function<String, NodeConnection> nodeFactory;
     private final @Nullable Leader[] leaderByGroup;
     private long outageMillis;
@@ -51,7 +52,8 @@ final class LeaderRouter {
 
     /** Sends {@code frame} to every node that has answered on its current connection, and releases it. */
     void broadcastFrame(ByteBuf frame) {
-        for (NodeConnection node : nodeByAddress.values()) {
+        for (NodeConnection direct : nodeByAddress.values()) {
+            NodeConnection node = relays.selectConnection(direct);
             if (node.hasState()) node.send(frame.retainedDuplicate());
         }
         frame.release();
@@ -80,6 +82,7 @@ final class LeaderRouter {
         boolean hasEveryLeader = !Arrays.asList(leaderByGroup).contains(null);
         updateNodes(hasEveryLeader);
         nodeByAddress.values().forEach(NodeConnection::tick);
+        relays.tick(outageMillis, this::isLeaderOfAnyGroup);
         if (++tickCount % STATUS_INTERVAL_TICKS == 0) nodeByAddress.values().forEach(NodeConnection::requestStatus);
         logOutage(hasEveryLeader);
     }
@@ -114,6 +117,7 @@ final class LeaderRouter {
 
     void close() {
         nodeByAddress.values().forEach(NodeConnection::close);
+        relays.getConnections().forEach(NodeConnection::close);
         Arrays.fill(leaderByGroup, null);
     }
 
@@ -125,7 +129,8 @@ final class LeaderRouter {
         if (!canRemoveNodes) return;
         nodeByAddress.entrySet().removeIf(entry -> {
             NodeConnection node = entry.getValue();
-            if (listedAddresses.contains(entry.getKey()) || isLeaderOfAnyGroup(node)) return false;
+            if (listedAddresses.contains(entry.getKey()) || isLeaderOfAnyGroup(relays.selectConnection(node)))
+                return false;
             node.close();
             return true;
         });
@@ -142,7 +147,8 @@ final class LeaderRouter {
 
     private @Nullable Leader findLeader(int group) {
         Leader leader = null;
-        for (NodeConnection node : nodeByAddress.values()) {
+        for (NodeConnection direct : nodeByAddress.values()) {
+            NodeConnection node = relays.selectConnection(direct);
             long term = node.getLeaderTerm(group);
             if (term > (leader == null ? NodeState.NOT_LEADER : leader.term())) leader = new Leader(node, term);
         }

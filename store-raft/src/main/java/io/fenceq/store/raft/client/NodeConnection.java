@@ -8,11 +8,13 @@ import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ final class NodeConnection implements ConnectionListener {
     /** No read, write or heartbeat has this ID. */
     private static final long STATUS_REQUEST_ID = Long.MAX_VALUE;
 
+    private static final long RELAY_REQUEST_ID = STATUS_REQUEST_ID - 1;
+
     /** Replaces a connection that TCP would retransmit on for minutes. Failover does not wait for this timeout. */
     private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
 
@@ -42,6 +46,12 @@ final class NodeConnection implements ConnectionListener {
     private final String address;
     private final Handshake handshake;
     private final Listener listener;
+
+    /** Supplies the nodes that can relay this connection; null if it is direct. */
+    private @Nullable Supplier<List<String>> relayAddresses;
+
+    private int relayAttemptCount;
+    private boolean isRelayPending;
     private @Nullable Connection connection;
     private @Nullable NodeState state;
     private @Nullable NodeStatus status;
@@ -57,6 +67,17 @@ final class NodeConnection implements ConnectionListener {
         this.address = address;
         this.handshake = handshake;
         this.listener = listener;
+    }
+
+    /** Returns another connection to this node, which tries each of {@code addresses} in turn as its relay. */
+    NodeConnection createRelayedConnection(Supplier<List<String>> addresses) {
+        var relayed = new NodeConnection(eventLoop, security, address, handshake, listener);
+        relayed.relayAddresses = addresses;
+        return relayed;
+    }
+
+    String getAddress() {
+        return address;
     }
 
     long getLeaderTerm(int group) {
@@ -145,7 +166,8 @@ final class NodeConnection implements ConnectionListener {
         if (connection == null) {
             if (idleMillis < RECONNECT_DELAY_MILLIS) return;
             idleMillis = 0;
-            connection = Connection.connect(eventLoop, security, address, handshake, this);
+            if (relayAddresses == null) connection = Connection.connect(eventLoop, security, address, handshake, this);
+            else connectThroughRelay(relayAddresses.get());
         } else if (idleMillis >= SILENCE_TIMEOUT_MILLIS) {
             disconnect("no reply within " + SILENCE_TIMEOUT_MILLIS + " ms");
         } else if (idleMillis % PING_INTERVAL_MILLIS == 0) {
@@ -173,7 +195,11 @@ final class NodeConnection implements ConnectionListener {
         idleMillis = 0;
         byte type = frame.readByte();
         long requestId = frame.readLong();
-        if (type == Messages.NODE_STATE) {
+        if (isRelayPending) {
+            // The frames up to the reply describe the relay itself.
+            if (type == Messages.RESULT && requestId == RELAY_REQUEST_ID) isRelayPending = false;
+            else if (requestId == RELAY_REQUEST_ID) disconnect("the relay was refused");
+        } else if (type == Messages.NODE_STATE) {
             state = NodeState.decode(frame);
             condition = "connected";
             if (status == null) requestStatus();
@@ -189,6 +215,14 @@ final class NodeConnection implements ConnectionListener {
     @Override
     public void onClose(Connection closed, String reason) {
         if (closed.equals(connection)) disconnect(reason);
+    }
+
+    private void connectThroughRelay(List<String> addresses) {
+        if (addresses.isEmpty()) return;
+        String relayAddress = addresses.get(Math.floorMod(relayAttemptCount++, addresses.size()));
+        connection = Connection.connect(eventLoop, security, relayAddress, handshake, this);
+        isRelayPending = true;
+        send(Frames.writeString(Messages.startFrame(Messages.OPEN_RELAY, RELAY_REQUEST_ID), address));
     }
 
     private void disconnect(String reason) {

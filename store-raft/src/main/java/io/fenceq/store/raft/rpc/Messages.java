@@ -50,6 +50,12 @@ public final class Messages {
     /** Request: whether to refuse them from now on, also after a restart (1 byte). The reply is empty. */
     public static final byte SET_RECOVERY_LOCK = 14;
 
+    /**
+     * Request: the address of another replica (a string). After the empty reply, the node forwards this connection's
+     * frames to and from that replica.
+     */
+    public static final byte OPEN_RELAY = 17;
+
     /** The name of the only client that may read and write while the recovery lock is set. No broker can have it. */
     public static final String RECOVERY_CLIENT_NAME = "store recover";
 

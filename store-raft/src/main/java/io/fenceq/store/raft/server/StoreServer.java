@@ -11,7 +11,9 @@ import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
 import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
 
     private final EventLoop eventLoop;
+    private final TransportSecurity security;
     private final StoreHost host;
     private final List<GroupReplica> groups;
     private final WriteHandler writeHandler;
@@ -43,8 +47,14 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private boolean isSpaceLow;
     private boolean isPublishScheduled;
 
-    public StoreServer(EventLoop eventLoop, StoreHost host, List<GroupReplica> groups, WriteTimeouts writeTimeouts) {
+    public StoreServer(
+            EventLoop eventLoop,
+            TransportSecurity security,
+            StoreHost host,
+            List<GroupReplica> groups,
+            WriteTimeouts writeTimeouts) {
         this.eventLoop = eventLoop;
+        this.security = security;
         this.host = host;
         this.groups = groups;
         writeHandler = new WriteHandler(eventLoop, writeTimeouts);
@@ -148,6 +158,8 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     }
 
     private final class ClientListener implements ConnectionListener {
+        private @Nullable ClientRelay relay;
+
         @Override
         public void onOpen(Connection connection) {
             connections.add(connection);
@@ -170,6 +182,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         @Override
         public void onClose(Connection connection, String reason) {
             connections.remove(connection);
+            if (relay != null) relay.close();
             // Tools, and brokers during discovery, connect without a cluster ID and send no heartbeats.
             if (connection.getPeer().clusterId() == Handshake.UNKNOWN_CLUSTER_ID) return;
             membership.handleDisconnect(new RemoteSubscriber(connection), getNowMillis());
@@ -177,6 +190,10 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         }
 
         private void handleRequest(Connection connection, byte type, long requestId, ByteBuf body) {
+            if (relay != null) {
+                relay.forwardRequest(type, requestId, body);
+                return;
+            }
             if ((type == Messages.WRITE || type == Messages.READ)
                     && host.isRecoveryLocked()
                     && !connection.getPeer().nodeName().equals(Messages.RECOVERY_CLIENT_NAME)) {
@@ -194,6 +211,12 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                     schedulePublish();
                 }
                 case Messages.PING -> sendState(connection);
+                case Messages.OPEN_RELAY -> {
+                    requireClusterId(connection);
+                    relay = new ClientRelay(connection, Frames.readString(body), host, security);
+                    connections.remove(connection);
+                    connection.send(Messages.startFrame(Messages.RESULT, requestId));
+                }
                 default -> adminHandler.handleRequest(connection, type, requestId, body);
             }
         }

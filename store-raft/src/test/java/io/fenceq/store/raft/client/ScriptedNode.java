@@ -58,7 +58,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
         this.state = state;
         this.clusterAddresses = clusterAddresses;
         GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT, () -> true);
-        server = new StoreServer(eventLoop, this, List.of(group), timeouts);
+        server = new StoreServer(eventLoop, TransportSecurity.PLAINTEXT, this, List.of(group), timeouts);
         transport = TransportServer.bind(
                 eventLoop, TransportSecurity.PLAINTEXT, "127.0.0.1:0", this::getClusterId, getNodeName(), peer -> {
                     if (peer.clusterId() == clusterId) clientConnectionCount.incrementAndGet();

@@ -1,7 +1,6 @@
 package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,15 +26,13 @@ class PeerPartitionScenarioTest {
         }
         scenario.scheduler.runFor(6 * SECOND);
 
-        expectFailure("shards of the remaining owner", () -> {
-            assertEquals(
-                    4 * brokerCount,
-                    scenario.getOwner().getCore().getStatus().ownedShardCount(),
-                    "shards of the remaining owner");
-            assertTrue(scenario.getOwner().getCore().isReady());
-            for (int index = 0; index < TASK_COUNT; index++) scenario.enqueueTask("key" + index, "task" + index);
-            assertEquals(TASK_COUNT, scenario.drainTaskKeys().size());
-        });
+        assertEquals(
+                4 * brokerCount,
+                scenario.getOwner().getCore().getStatus().ownedShardCount(),
+                "shards of the remaining owner");
+        assertTrue(scenario.getOwner().getCore().isReady());
+        for (int index = 0; index < TASK_COUNT; index++) scenario.enqueueTask("key" + index, "task" + index);
+        assertEquals(TASK_COUNT, scenario.drainTaskKeys().size());
 
         forEachLink(scenario, scenario.cluster.getNetwork()::unblock);
         scenario.runUntil(scenario.cluster::isSettled);

@@ -35,6 +35,18 @@ class UnreachableStoreGroupScenarioTest {
     }
 
     @Test
+    void movesTheShardsOfAGroupToTheOnlyBrokerThatReachesIt() {
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) ->
+                !nodeName.equals("broker-0") && operations.get(0).shard() % 2 == 1);
+        for (int index = 0; index < 100; index++) {
+            var unused = scenario.submit(scenario.getOwner(), Scenario.createEnqueue("key" + index, "task" + index));
+        }
+        scenario.scheduler.runFor(15 * SECOND);
+
+        assertQueuesWork("during");
+    }
+
+    @Test
     void restoresThePlacementAfterAGroupWasUnavailableToAll() {
         scenario.scheduler.runFor(6 * SECOND);
         List<String> ownerNames = listOwnerNames();

@@ -14,8 +14,8 @@ final class BrokenLinks {
     private BrokenLinks() {}
 
     /**
-     * Returns the incarnations of a greedy vertex cover of the reported links. It has at most half of {@code peers},
-     * because so many reports point to a failure that moving shards would not repair.
+     * Returns the incarnations of a greedy vertex cover of the reported links. One of {@code peers} always
+     * remains, because a broker with all shards needs no link.
      */
     static Set<Long> selectExcludedPeers(List<Peer> peers) {
         Long2IntMap indexesByIncarnation = new Long2IntOpenHashMap(peers.size());
@@ -36,9 +36,13 @@ final class BrokenLinks {
         int[] inDegrees = Arrays.stream(reporters).mapToInt(IntList::size).toArray();
         int[] degrees = new int[peers.size()];
         Arrays.setAll(degrees, index -> inDegrees[index] + targets[index].size());
+        for (int index = 0; index < peers.size(); index++) {
+            // Stands for the links that the report omits, which only this broker's exclusion is sure to cover.
+            if (peers.get(index).state().getIsCutOffFromMajority()) degrees[index] += 2 * peers.size();
+        }
 
         Set<Long> excluded = new HashSet<>();
-        while (excluded.size() < peers.size() / 2) {
+        while (excluded.size() < peers.size() - 1) {
             int worst = 0;
             for (int index = 1; index < degrees.length; index++) {
                 boolean isTied = degrees[index] == degrees[worst];

@@ -19,12 +19,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This broker's heartbeats, its view of the live brokers, and the placement that follows from that view. */
 public final class Membership {
     private static final long HEARTBEAT_INTERVAL_NANOS = 200 * MILLISECOND;
     private static final long MAX_VIEW_AGE_NANOS = 1_500 * MILLISECOND;
     private static final int MAX_REPORTED_PEERS = 32;
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     /** This broker's owners. */
     public interface LocalOwners {
@@ -58,6 +61,7 @@ public final class Membership {
     private Set<OwnerThread> linkTargets = Set.of();
     private long freshUntilNanos;
     private String ownSlowReason = "";
+    private boolean isReplaced;
 
     public Membership(Context context, Store store, Member self, BrokerLocation location, LocalOwners owners) {
         zone = location.zone();
@@ -141,7 +145,9 @@ public final class Membership {
 
     public boolean isDrainingPublished() {
         Member published = membersByIncarnation.get(self.incarnation());
-        return participation.isStopping() && self.isDraining() && published != null && published.isDraining();
+        return participation.isStopping()
+                && self.isDraining()
+                && (published == null ? isReplaced : published.isDraining());
     }
 
     /** Adds to the load of a shard that is assigned here. May be called on any thread. */
@@ -154,6 +160,8 @@ public final class Membership {
         publishState(state.toBuilder()
                 .clearUnreachableIncarnations()
                 .addAllUnreachableIncarnations(Iterables.limit(incarnations, MAX_REPORTED_PEERS))
+                .setIsCutOffFromMajority(incarnations.size() > MAX_REPORTED_PEERS
+                        && 2 * incarnations.size() >= view.members().size())
                 .build());
     }
 
@@ -229,10 +237,20 @@ public final class Membership {
                     * MembershipView.getHeartbeatFactor(currentView.members().size());
             freshUntilNanos = Math.max(freshUntilNanos, sentNanos + maxAgeNanos);
             adoptView(currentView);
+            checkReplacement();
             updateClaim();
             updateSlowReason();
             publishSnapshot();
         });
+    }
+
+    private void checkReplacement() {
+        boolean wasReplaced = isReplaced;
+        isReplaced = !isMember(self.incarnation()) && view.hasOtherIncarnation(self);
+        if (isReplaced && !wasReplaced)
+            LOG.error(
+                    "Another running broker has --name {}. This one owns no shards and is not ready until that one stops.",
+                    self.name());
     }
 
     /**

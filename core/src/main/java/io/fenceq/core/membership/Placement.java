@@ -148,8 +148,8 @@ public final class Placement {
     }
 
     /**
-     * Takes the shards of a store group from the brokers that cannot reach it. If those are more than half, the group itself
-     * has failed, and moving its shards would only delay its recovery.
+     * Takes the shards of a store group from the brokers that cannot reach it. If none can, the group itself has
+     * failed, and its shards stay.
      */
     private void avoidUnreachableGroups(
             Peer[] owners, StoreLayout layout, Map<List<Candidate>, int[]> knownOwnerIndexes) {
@@ -159,7 +159,7 @@ public final class Placement {
                 reportersByGroup.put(group, peer.getIncarnation());
         }
         reportersByGroup.asMap().forEach((group, reporters) -> {
-            if (reporters.size() > candidates.size() / 2) return;
+            if (reporters.size() == candidates.size()) return;
             Peer[] substitutes = assignShards(
                     filterUnlessEmpty(candidates, peer -> !reporters.contains(peer.getIncarnation())),
                     knownOwnerIndexes);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -116,13 +117,30 @@ class PlacementTest {
     }
 
     @Test
-    void keepsHalfOfTheBrokersWhenNoLinkWorks() {
+    void keepsOneBrokerWhenNoLinkWorks() {
         List<Member> members = new ArrayList<>(createMembers(4, -1));
         for (int index = 0; index < 4; index++) {
             setState(
                     members, index, PlacementState.newBuilder().addAllUnreachableIncarnations(List.of(0L, 1L, 2L, 3L)));
         }
-        assertEquals(2, listOwnerNames(members).size());
+        assertEquals(1, listOwnerNames(members).size());
+    }
+
+    @Test
+    void keepsTheLargerSideOfAPartitionWhoseReportsAreTruncated() {
+        List<Member> members = new ArrayList<>(createMembers(100, -1));
+        for (int index = 0; index < 100; index++) {
+            long firstIncarnation = index < 60 ? 60 : 0;
+            setState(
+                    members,
+                    index,
+                    PlacementState.newBuilder()
+                            .addAllUnreachableIncarnations(LongStream.range(firstIncarnation, firstIncarnation + 32)
+                                    .boxed()
+                                    .toList())
+                            .setIsCutOffFromMajority(index >= 60));
+        }
+        assertEquals(listOwnerNames(members.subList(0, 60)), listOwnerNames(members));
     }
 
     @Test

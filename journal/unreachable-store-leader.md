@@ -9,6 +9,8 @@ although every broker reached a majority of the replicas.
 `ClientRelay`). The relay forwards frames unchanged, only to replicas of its own set, and never administrative requests. The client returns to the direct
 connection when that works.
 
+The first version read the list of replicas only from direct connections, and so forgot the followers while only a relayed one was open. The test's change of relay showed that.
+
 A transfer of the leadership was considered and not built. It would compete with the preferred leaders, and no leader suits brokers that reach different majorities.
 
 **Cost.** One new message type, which a 0.4.0 replica refuses. A silent cut still stalls for about 5 s. During an outage of over 1 s,

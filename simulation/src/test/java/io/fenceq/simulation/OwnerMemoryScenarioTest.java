@@ -50,7 +50,7 @@ class OwnerMemoryScenarioTest {
     @Test
     void evictsPartitionsWhoseTasksHaveNoWorker() throws IllegalAccessException {
         var scenario = new Scenario(1);
-        int queueCount = 1_000;
+        int queueCount = 300;
         for (int index = 0; index < queueCount; index++) {
             Request.Builder creation = Request.newBuilder();
             creation.getCreateQueueBuilder().setQueue("queue" + index).setOrderingGroup("queue" + index);

@@ -124,7 +124,10 @@ final class LeaderRouter {
     /** Follows added and moved replicas. Without a leader, the only reachable node may have an outdated list. */
     private void updateNodes(boolean canRemoveNodes) {
         Set<String> listedAddresses = new HashSet<>();
-        nodeByAddress.values().forEach(node -> listedAddresses.addAll(node.getReplicaAddresses()));
+        nodeByAddress
+                .values()
+                .forEach(node ->
+                        listedAddresses.addAll(relays.selectConnection(node).getReplicaAddresses()));
         listedAddresses.forEach(this::addNode);
         if (!canRemoveNodes) return;
         nodeByAddress.entrySet().removeIf(entry -> {

@@ -13,4 +13,5 @@ read; the error and the manual now say so.
 
 **Cost.** None.
 
-**Test.** `SqsMessageTest.failsOnlyTheEntryWhoseAttributesAreTooLarge`.
+**Test.** `SqsMessageTest.failsOnlyTheEntryWhoseAttributesAreTooLarge`. The binary attribute is an expected failure in
+`SqsKnownIssuesTest`.

@@ -16,4 +16,4 @@ reused.
 **Alternatives.** A key from the deduplication ID would make handlers skip a new message that reuses the ID after 5 minutes,
 which SQS allows. The restore has lost the first send, so a broker cannot tell that message from a replay.
 
-**Test.** None.
+**Test.** `SqsKnownIssuesTest`, as an expected failure.

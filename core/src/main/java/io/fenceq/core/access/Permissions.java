@@ -283,7 +283,8 @@ public final class Permissions {
                 : createDenial(
                         principal,
                         "does not cover " + field + "=" + Ascii.truncate(selector, MAX_QUOTED_CHARS, "...")
-                                + "; it covers " + principal.selectors());
+                                + "; it covers "
+                                + Ascii.truncate(principal.selectors().toString(), MAX_QUOTED_CHARS, "..."));
     }
 
     private static Problem createDenial(Principal principal, String reason) {

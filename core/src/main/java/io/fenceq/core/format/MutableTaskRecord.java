@@ -43,6 +43,7 @@ public final class MutableTaskRecord {
     public long leaseMillis;
     public int skippedAttemptCount;
     public long originQueueId;
+    public long retiredQueueId;
     public long bodyId;
     public long stateChangeId;
 
@@ -85,6 +86,7 @@ public final class MutableTaskRecord {
         leaseMillis = record.getLeaseMillis();
         skippedAttemptCount = record.getSkippedAttemptCount();
         originQueueId = record.getOriginQueueId();
+        retiredQueueId = record.getRetiredQueueId();
         bodyId = record.getBodyId();
         stateChangeId = record.getStateChangeId();
         continuations = record.getContinuationsList();
@@ -116,6 +118,7 @@ public final class MutableTaskRecord {
 
     /** Drops the fields that a completed or cancelled task does not keep. */
     public void clearUnfinishedFields() {
+        retiredQueueId = getOriginQueueId();
         queueId = 0;
         taskKey = "";
         orderingKey = "";
@@ -172,6 +175,7 @@ public final class MutableTaskRecord {
         writeVarint(output, TaskRecord.LEASE_MILLIS_FIELD_NUMBER, leaseMillis);
         writeVarint(output, TaskRecord.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, skippedAttemptCount);
         writeVarint(output, TaskRecord.ORIGIN_QUEUE_ID_FIELD_NUMBER, originQueueId);
+        writeVarint(output, TaskRecord.RETIRED_QUEUE_ID_FIELD_NUMBER, retiredQueueId);
         writeVarint(output, TaskRecord.BODY_ID_FIELD_NUMBER, bodyId);
         for (int i = 0; i < continuations.size(); i++)
             output.writeMessage(TaskRecord.CONTINUATIONS_FIELD_NUMBER, continuations.get(i));

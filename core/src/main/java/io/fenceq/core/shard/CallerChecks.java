@@ -1,17 +1,22 @@
 package io.fenceq.core.shard;
 
+import com.google.common.collect.Lists;
 import io.fenceq.core.common.Selectors;
+import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskStatus;
+import java.util.List;
 
-/** The permission checks that only the owner can make. Each returns false after it has failed the operation. */
+/** The permission checks that only the owner can make. Each check returns false after it has failed the operation. */
 public final class CallerChecks {
     private CallerChecks() {}
 
-    /** A completed or cancelled task no longer records its queue, and no receipt can change it. */
+    /** No request can change a completed or cancelled task, or read its payload. */
     public static boolean checkTask(RequestOperation operation, TaskRow task) {
         if (!operation.request.hasCaller()
                 || !task.exists()
@@ -20,6 +25,38 @@ public final class CallerChecks {
             return true;
         }
         return denyOperation(operation, "does not cover the current queue of the task");
+    }
+
+    /**
+     * Returns whether the caller covers no queue that {@code task} has been in, and so must not learn that it exists. The
+     * result is meaningless if the operation is waiting afterwards.
+     */
+    public static boolean isForeignTask(RequestOperation operation, TaskRow task) {
+        long originQueueId = task.isRetired() ? task.record.retiredQueueId : task.record.getOriginQueueId();
+        if (!operation.request.hasCaller() || originQueueId == 0) return false;
+        if (task.record.continuations.stream().anyMatch(step -> canReach(operation, step.getQueue()))) return false;
+        QueuePartition origin = task.isRetired()
+                ? operation.requirePartition(originQueueId)
+                : operation.shard.partitions.getOriginPartition(task);
+        return operation.isWaiting() || !origin.exists() || !canReach(operation, origin);
+    }
+
+    /** Returns {@code status} without the actors and details of the events of steps beyond the caller's scope. */
+    public static TaskStatus hideForeignSteps(
+            RequestOperation operation, TaskRow task, QueuePartition origin, TaskStatus status) {
+        List<Continuation> continuations = task.record.continuations;
+        if (!operation.request.hasCaller() || continuations.isEmpty()) return status;
+        TaskStatus.Builder visibleStatus = status.toBuilder();
+        // Only the newest events are kept, so steps are counted from the last. A CONTINUED event ends its step.
+        int stepIndex = continuations.size();
+        for (TaskEvent.Builder event : Lists.reverse(visibleStatus.getHistoryBuilderList())) {
+            if (event.getType() == TaskEvent.Type.CONTINUED) stepIndex--;
+            String queue = stepIndex == 0
+                    ? origin.getQueueName()
+                    : continuations.get(stepIndex - 1).getQueue();
+            if (!canReach(operation, queue)) event.clearActor().clearDetail();
+        }
+        return visibleStatus.build();
     }
 
     /** Covers the queues that have received a task here since the {@code GroupAccessOperation} of the request. */
@@ -41,7 +78,11 @@ public final class CallerChecks {
     }
 
     private static boolean canReach(RequestOperation operation, QueuePartition partition) {
-        return Selectors.includesSelector(operation.request.getCaller().getSelectorsList(), partition.getQueueName());
+        return canReach(operation, partition.getQueueName());
+    }
+
+    private static boolean canReach(RequestOperation operation, String queue) {
+        return Selectors.includesSelector(operation.request.getCaller().getSelectorsList(), queue);
     }
 
     private static boolean denyOperation(RequestOperation operation, String reason) {

@@ -42,8 +42,9 @@ public final class TaskViews {
     }
 
     /** Returns the status of an unfinished or dead-lettered task. */
-    public static TaskStatus createStatus(Shard shard, TaskRow task) {
-        return createStatus(shard, task, shard.getPartition(task), task.record.taskKey);
+    public static TaskStatus createStatus(RequestOperation operation, TaskRow task) {
+        return createStatus(
+                operation, task, operation.shard.partitions.getOriginPartition(task), task.record.taskKey, null);
     }
 
     /** Returns the task key of the current step of an unfinished or dead-lettered task. */
@@ -59,14 +60,19 @@ public final class TaskViews {
 
     /** {@code stepKey} is the key by which the task was found, unless that is the key of its enqueue. */
     public static TaskStatus createStatus(
-            Shard shard, TaskRow task, QueuePartition origin, String taskKey, @Nullable StepKey stepKey) {
-        TaskStatus status = createStatus(shard, task, origin, taskKey);
+            RequestOperation operation,
+            TaskRow task,
+            QueuePartition origin,
+            String taskKey,
+            @Nullable StepKey stepKey) {
+        TaskStatus status = CallerChecks.hideForeignSteps(
+                operation, task, origin, createStatus(operation.shard, task, origin, taskKey));
         return stepKey == null || !task.isRetired()
                 ? status
                 : status.toBuilder().setQueue(stepKey.queue()).build();
     }
 
-    static TaskStatus createStatus(Shard shard, TaskRow task, QueuePartition partition, String taskKey) {
+    private static TaskStatus createStatus(Shard shard, TaskRow task, QueuePartition partition, String taskKey) {
         MutableTaskRecord record = task.record;
         TaskStatus.Builder status = TaskStatus.newBuilder()
                 .setQueue(partition.getQueueName())

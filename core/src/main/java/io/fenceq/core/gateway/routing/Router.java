@@ -116,7 +116,8 @@ public final class Router {
                 .setCallIdPrefix(Long.hashCode(membership.getIncarnation() + gatewayIndex));
         if (call.selection != null) request.setSelection(call.selection);
         if (call.isOverShare) request.setIsOverGatewayShare(true);
-        if (request.hasRequest() && Permissions.needsCaller(call.principal, request.getRequest())) {
+        if ((request.hasRequest() || request.hasScanTasks())
+                && Permissions.needsCaller(call.principal, request.getRequest())) {
             request.setCaller(describeCaller(call.principal));
         }
         sendSubrequest(new Subrequest(call, request.setId(nextRequestId++).build(), onResponse));

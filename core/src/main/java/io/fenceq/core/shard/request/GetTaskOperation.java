@@ -28,7 +28,7 @@ final class GetTaskOperation extends TaskKeyOperation {
         GetTaskRequest query = request.getRequest().getGetTask();
         if (!query.hasContentDigest()) {
             replyAfterCommit(
-                    Response.newBuilder().setGetTask(TaskViews.createStatus(shard, task, partition, taskKey, stepKey)));
+                    Response.newBuilder().setGetTask(TaskViews.createStatus(this, task, partition, taskKey, stepKey)));
         } else if (query.getContentDigest() == task.record.contentDigest) {
             // The caller may lack the action "read", so it learns only what a duplicate enqueue would tell it.
             replyAfterCommit(Response.newBuilder()

@@ -71,10 +71,10 @@ final class OrderingKeyOperation extends RequestOperation {
                 .setStatus(getStatus(current))
                 .setPaused(key.record.getIsPaused())
                 .setSuccessorCount(key.record.getSuccessorCount());
-        if (current != null) result.setCurrentTask(TaskViews.createStatus(shard, current));
+        if (current != null) result.setCurrentTask(TaskViews.createStatus(this, current));
         for (TaskRow successor : successors) {
             boolean isStillListed = successor.record.isSuccessor && successor.record.keyRow.equals(key.key);
-            if (isStillListed) result.addSuccessors(TaskViews.createStatus(shard, successor));
+            if (isStillListed) result.addSuccessors(TaskViews.createStatus(this, successor));
         }
         result.setNextPageToken(IndexPages.getNextPageToken(page));
         replyAfterCommit(Response.newBuilder().setGetOrderingKey(result));

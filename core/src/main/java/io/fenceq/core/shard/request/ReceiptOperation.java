@@ -57,12 +57,17 @@ final class ReceiptOperation extends RequestOperation {
             return;
         }
         TaskRow task = requireTask(receipt.taskRow());
-        if (isWaiting() || answerEarlierStep(task) || !CallerChecks.checkTask(this, task)) return;
+        if (isWaiting() || answerEarlierStep(task)) return;
+        // Anyone can compute a task's row key, so only the secret entitles a caller to learn of a task beyond its
+        // scope.
+        boolean hasSecret = task.record.leaseSecret != 0 && task.record.leaseSecret == receipt.secret();
+        boolean isVisible = task.exists() && (hasSecret || !CallerChecks.isForeignTask(this, task));
+        if (isWaiting() || (isVisible && !CallerChecks.checkTask(this, task))) return;
         Outcome outcome = task.record.outcome;
         boolean isLatestAttempt = task.record.taskId == receipt.taskId() && task.record.attempt == receipt.attempt();
-        if (!(task.exists() && isLatestAttempt) && shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
+        if (!(isVisible && isLatestAttempt) && shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
             rejectStale(ErrorCode.STALE_ATTEMPT, ISSUED_BEFORE_LOSS);
-        } else if (!task.exists()) {
+        } else if (!isVisible) {
             failAfterCommit(ErrorCode.TASK_NOT_FOUND, "receipt names no known task: taskId=" + receipt.taskId());
         } else if (!isLatestAttempt) {
             answerSupersededAttempt(task.record);

@@ -79,7 +79,7 @@ final class RepairOperation extends TaskKeyOperation {
         }
         if (isWaiting()) return;
         replyAfterCommit(
-                Response.newBuilder().setRepairTask(TaskViews.createStatus(shard, task, partition, taskKey, stepKey)));
+                Response.newBuilder().setRepairTask(TaskViews.createStatus(this, task, partition, taskKey, stepKey)));
     }
 
     private @Nullable String findConflict(TaskRow task) {

@@ -74,7 +74,7 @@ final class ScanTasksOperation extends RequestOperation {
         if (isWaiting()) return;
 
         var result = ListTasksResponse.newBuilder().setNextPageToken(IndexPages.getNextPageToken(page));
-        for (TaskRow task : tasks) result.addTasks(TaskViews.createStatus(shard, task));
+        for (TaskRow task : tasks) result.addTasks(TaskViews.createStatus(this, task));
         if (scan.hasAfterDueMillis())
             response.setAfterDueMillis(
                     page.hasMore() ? pointers.get(pointers.size() - 1).getDueMillis() : 0);

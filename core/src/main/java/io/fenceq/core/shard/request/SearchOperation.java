@@ -92,7 +92,7 @@ final class SearchOperation extends RequestOperation {
                     && partition.exists()
                     && task.exists()
                     && (match.stepKey() == null || task.hasStep(match.stepKey()))) {
-                result.addTasks(TaskViews.createStatus(shard, task, partition, search.getText(), match.stepKey()));
+                result.addTasks(TaskViews.createStatus(this, task, partition, search.getText(), match.stepKey()));
             }
         }
         if (isWaiting()) return;

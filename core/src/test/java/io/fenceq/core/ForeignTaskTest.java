@@ -1,0 +1,106 @@
+package io.fenceq.core;
+
+import static io.fenceq.protocol.v1.ErrorCode.STALE_ATTEMPT;
+import static io.fenceq.protocol.v1.ErrorCode.TASK_NOT_FOUND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.access.Action;
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Receipt;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.protocol.v1.LeasedTask;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a token learns about tasks and steps beyond its scope. */
+class ForeignTaskTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void enqueueTask() {
+        broker.createQueue("cards", "");
+        broker.createQueue("ledger", "");
+        broker.enqueueTasks("cards", "account", "payment");
+    }
+
+    @Test
+    void showsErrorsAndWorkersOnlyOfStepsWithinTheScope() {
+        broker.failTask(leaseTask("cards"), "error: 'cards-error' retry_delay_millis: 0");
+        broker.call("complete_task {receipt: '" + leaseTask("cards").getReceipt()
+                + "' next_step {queue: 'ledger' payload: ''}}");
+        LeasedTask step = leaseTask("ledger");
+        broker.failTask(step, "error: 'ledger-error' permanent: true");
+        String firstStatus = "get_task {queue: 'cards' task_key: 'payment'}";
+        String stepFields = "{queue: 'ledger' task_key: '" + step.getTaskKey() + "'";
+
+        assertShowsOnly("cards", "ledger", firstStatus);
+        assertShowsOnly("cards", "ledger", "search_tasks {text: 'payment'}");
+        assertShowsOnly("ledger", "cards", "get_task " + stepFields + "}");
+        assertShowsOnly("ledger", "cards", "list_tasks {queue: 'ledger' state: BLOCKED}");
+        String filteredRepair =
+                "repair_tasks {queue: 'ledger' state: BLOCKED action: RETRY error_contains: 'cards-error'}";
+        assertEquals(0, broker.call(filteredRepair).getRepairTasks().getResultsCount());
+        assertShowsOnly(
+                "ledger", "cards", "repair_task " + stepFields + " action: CANCEL successors: RELEASE_SUCCESSORS}");
+        assertShowsOnly("cards", "ledger", firstStatus);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersForgedReceiptOfForeignTaskAsThatOfMissingTask(boolean isFinished) {
+        LeasedTask task = leaseTask("cards");
+        if (isFinished) broker.completeTask(task);
+        broker.enqueueTasks("cards", "account", "unleased");
+        broker.restart();
+        setScope("ledger");
+        for (String operation : List.of("complete_task", "fail_task", "release_task", "extend_lease")) {
+            String expected = broker.assertFails(TASK_NOT_FOUND, operation + forgeReceipt(task, "missing"));
+            for (String taskKey : List.of("payment", "unleased"))
+                assertEquals(expected, broker.assertFails(TASK_NOT_FOUND, operation + forgeReceipt(task, taskKey)));
+        }
+    }
+
+    @Test
+    void rejectsSupersededReceiptOfFinishedTaskWithinTheScope() {
+        LeasedTask firstAttempt = leaseTask("cards");
+        broker.failTask(firstAttempt, "retry_delay_millis: 0");
+        LeasedTask secondAttempt = leaseTask("cards");
+        broker.completeTask(secondAttempt);
+        broker.restart();
+        setScope("cards");
+        broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + firstAttempt.getReceipt() + "'}");
+        broker.completeTask(secondAttempt);
+    }
+
+    private static String forgeReceipt(LeasedTask task, String taskKey) {
+        Receipt genuine = Receipt.parse(task.getReceipt());
+        var taskRow = new RowKeys().forTask(task.getQueueId(), taskKey);
+        return " {receipt: '"
+                + new Receipt(genuine.shard(), genuine.tenureEpoch(), taskRow, genuine.taskId(), 1, 0).format() + "'}";
+    }
+
+    private LeasedTask leaseTask(String queue) {
+        return broker.call("lease_tasks {queues: '" + queue + "' worker_id: '" + queue + "-worker' wait_millis: 1000}")
+                .getLeaseTasks()
+                .getTasks(0);
+    }
+
+    private void setScope(String queue) {
+        broker.setPrincipal(new Principal("scoped", "ID", EnumSet.allOf(Action.class), List.of(queue + "*")));
+    }
+
+    private void assertShowsOnly(String ownQueue, String foreignQueue, String request) {
+        setScope(ownQueue);
+        String response = broker.call(request).toString();
+        for (String suffix : List.of("-error", "-worker")) {
+            assertTrue(response.contains(ownQueue + suffix), response);
+            assertFalse(response.contains(foreignQueue + suffix), response);
+        }
+    }
+}

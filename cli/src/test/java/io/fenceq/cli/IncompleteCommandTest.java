@@ -1,13 +1,19 @@
 package io.fenceq.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.RepairTasksResponse;
 import io.fenceq.protocol.v1.Request;
@@ -15,6 +21,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.store.Mutations;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -23,9 +30,14 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs commands against a scripted broker that leaves their work incomplete. */
 @Timeout(120)
@@ -68,6 +80,42 @@ class IncompleteCommandTest {
                         "task cancel q fee --ordering-key account-4 --successors cancel --yes"));
     }
 
+    @Test
+    void resumesTheOtherQueuesIfOneIsDeletedBetweenTwoTries(@TempDir Path directory) throws IOException {
+        Path backup = Files.write(directory.resolve("backup"), encodeBackup("deleted", "payouts"));
+        var tryCount = new AtomicInteger();
+        Function<Request, Response.Builder> broker =
+                request -> request.getUpdateQueue().getQueue().equals("payouts")
+                        ? Response.newBuilder().setUpdateQueue(Queue.getDefaultInstance())
+                        : Problems.createResponse(
+                                tryCount.getAndIncrement() == 0 ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.QUEUE_NOT_FOUND,
+                                "")
+                                .toBuilder();
+
+        assertEquals(0, runCommand(broker, "backup resume " + backup), errors::toString);
+    }
+
+    /** Returns a backup file of version 1, with one shard. */
+    private static byte[] encodeBackup(String... queues) {
+        var rows = new Mutations.Builder();
+        for (String queue : queues) {
+            rows.put(
+                    RowKeys.forName(RowKeys.QUEUE_NAME, queue).toByteArray(),
+                    QueueDescriptor.newBuilder()
+                            .setName(queue)
+                            .setQueueId(queue.charAt(0))
+                            .build()
+                            .toByteArray(),
+                    Mutations.NEVER_EXPIRES);
+        }
+        byte[] puts = rows.build().getEncoded();
+        ByteBuffer content = ByteBuffer.allocate(52 + puts.length);
+        content.put("FENCEQBK".getBytes(US_ASCII)).putInt(1).putLong(0).putInt(1);
+        content.putInt(0).putInt(puts.length).put(puts).putInt(0).putLong(1).putLong(0);
+        return Bytes.concat(
+                content.array(), Hashing.sha256().hashBytes(content.array()).asBytes());
+    }
+
     /** Returns the exit status. */
     private int runCommand(Function<Request, Response.Builder> broker, String words) throws IOException {
         var service = new FenceqGrpc.FenceqImplBase() {
@@ -100,7 +148,9 @@ class IncompleteCommandTest {
         try {
             return FenceqCommand.createCommandLine()
                     .setErr(new PrintWriter(errors))
-                    .execute((words + " --timeout=1m --address=127.0.0.1:" + server.getPort()).split(" ", -1));
+                    .execute((words + (words.startsWith("backup") ? "" : " --timeout=1m") + " --address=127.0.0.1:"
+                                    + server.getPort())
+                            .split(" ", -1));
         } finally {
             server.shutdownNow();
         }

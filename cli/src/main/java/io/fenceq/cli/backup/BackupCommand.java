@@ -167,9 +167,7 @@ public final class BackupCommand {
 
         /** Replaces the restore's pause, which defers scheduled tasks, with an ordinary one. */
         private static CompletableFuture<Response> confirmPause(FenceqClient client, String queue) {
-            return client.callAsync(Request.newBuilder()
-                            .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue))
-                            .build())
+            return getQueue(client, queue)
                     .thenCompose(
                             response -> response.getGetQueue().getSettings().getPaused()
                                     ? setPaused(client, queue, true)
@@ -178,9 +176,18 @@ public final class BackupCommand {
 
         private static CompletableFuture<Response> setPaused(FenceqClient client, String queue, boolean isPaused) {
             return client.callAsync(Request.newBuilder()
-                    .setUpdateQueue(UpdateQueueRequest.newBuilder()
-                            .setQueue(queue)
-                            .setSettings(QueueSettings.newBuilder().setPaused(isPaused)))
+                            .setUpdateQueue(UpdateQueueRequest.newBuilder()
+                                    .setQueue(queue)
+                                    .setSettings(QueueSettings.newBuilder().setPaused(isPaused)))
+                            .build())
+                    // The outcome is unknown if a retry finds the queue deleted. A read then says QUEUE_NOT_FOUND.
+                    .exceptionallyCompose(failure ->
+                            getQueue(client, queue).thenCompose(response -> CompletableFuture.failedFuture(failure)));
+        }
+
+        private static CompletableFuture<Response> getQueue(FenceqClient client, String queue) {
+            return client.callAsync(Request.newBuilder()
+                    .setGetQueue(GetQueueRequest.newBuilder().setQueue(queue))
                     .build());
         }
 

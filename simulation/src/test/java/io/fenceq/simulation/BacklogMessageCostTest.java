@@ -4,7 +4,6 @@ import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.fenceq.client.WorkerOptions;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.simulation.cluster.SimulatedBroker;
@@ -12,53 +11,110 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Frames between brokers while tasks wait for slots. Each broker has one worker and the same load at every size. */
 class BacklogMessageCostTest {
-    private static final int TASKS_PER_BROKER = 4;
     private static final long HANDLER_NANOS = 200 * MILLI;
 
     @Test
-    void framesPerTaskDoNotGrowInProportionToTheBrokers() {
-        double smallClusterCost = measureFramesPerTask(16);
-        double largeClusterCost = measureFramesPerTask(64);
+    void costOfABurstDoesNotGrowInProportionToTheBrokers() {
+        double smallClusterCost = new BusyCluster(16).measureBurst();
+        double largeClusterCost = new BusyCluster(64).measureBurst();
 
-        expectFailure(
-                "frames per task",
-                () -> assertTrue(
-                        largeClusterCost < 2 * smallClusterCost,
-                        "frames per task: " + smallClusterCost + " with 16 brokers, " + largeClusterCost + " with 64"));
+        expectFailure("frames per task", () -> assertLessThanDoubled(smallClusterCost, largeClusterCost));
     }
 
-    private static double measureFramesPerTask(int brokerCount) {
-        var scenario = new Scenario(brokerCount, 2 * brokerCount);
-        List<SimulatedBroker> brokers = scenario.cluster.getBrokers();
-        Set<String> handledTaskKeys = new HashSet<>();
-        for (SimulatedBroker broker : brokers) {
-            scenario.startWorker(
-                    "worker-of-" + broker.getNode().getName(),
-                    broker,
-                    WorkerOptions.getDefaults().withConcurrency(1),
-                    task -> {
-                        handledTaskKeys.add(task.taskKey());
-                        var result = new CompletableFuture<Boolean>();
-                        scenario.scheduler.schedule(HANDLER_NANOS, () -> result.complete(true));
-                        return result;
-                    });
-        }
-        var frameCount = new AtomicLong();
-        scenario.cluster.getNetwork().setFrameObserver((from, to, frame) -> {
-            if (frame instanceof OwnerFrame || frame instanceof GatewayFrame) frameCount.incrementAndGet();
-        });
+    @Test
+    void costOfALastingBacklogDoesNotGrowInProportionToTheBrokers() {
+        assertLessThanDoubled(
+                new BusyCluster(40).measureLastingBacklog(), new BusyCluster(160).measureLastingBacklog());
+    }
 
-        int taskCount = TASKS_PER_BROKER * brokerCount;
-        for (int index = 0; index < taskCount; index++) {
-            var unused = scenario.submit(
-                    brokers.get(index % brokerCount), Scenario.createEnqueue("key" + index, "task" + index));
+    /** One partition has all tasks, so its owner uses up its burst of announcements. */
+    @Test
+    void findsTheLastFreeSlotBeyondTheRateLimit() {
+        int brokerCount = 80;
+        var scenario = new Scenario(brokerCount, 1);
+        Set<String> handledTaskKeys = new HashSet<>();
+        for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
+            scenario.startWorker("worker-of-" + broker.getNode().getName(), broker, task -> {
+                handledTaskKeys.add(task.taskKey());
+                return handledTaskKeys.size() < brokerCount
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(true);
+            });
         }
-        scenario.runUntil(() -> handledTaskKeys.size() == taskCount);
-        return (double) frameCount.get() / taskCount;
+        for (int index = 0; index < brokerCount + 10; index++) {
+            String taskKey = "task" + index;
+            scenario.enqueueTask(taskKey, taskKey);
+            assertTrue(scenario.scheduler.runUntil(() -> handledTaskKeys.contains(taskKey), 3_000 * MILLI), taskKey);
+        }
+    }
+
+    private static void assertLessThanDoubled(double smallClusterCost, double largeClusterCost) {
+        assertTrue(
+                largeClusterCost < 2 * smallClusterCost,
+                "frames per task: " + smallClusterCost + ", and " + largeClusterCost + " with four times the brokers");
+    }
+
+    private static final class BusyCluster {
+        private final Scenario scenario;
+        private final List<SimulatedBroker> brokers;
+        private int enqueuedCount;
+        private int handledCount;
+        private long frameCount;
+        private boolean replacesHandledTasks;
+
+        BusyCluster(int brokerCount) {
+            scenario = new Scenario(brokerCount, 2 * brokerCount);
+            brokers = scenario.cluster.getBrokers();
+            for (SimulatedBroker broker : brokers)
+                scenario.startWorker("worker-of-" + broker.getNode().getName(), broker, task -> handleTask());
+            scenario.cluster.getNetwork().setFrameObserver((from, to, frame) -> {
+                if (frame instanceof OwnerFrame || frame instanceof GatewayFrame) frameCount++;
+            });
+        }
+
+        double measureBurst() {
+            enqueueTasks(4 * brokers.size());
+            return measureFramesPerTask(enqueuedCount);
+        }
+
+        /** One task waits for every two that run. */
+        double measureLastingBacklog() {
+            replacesHandledTasks = true;
+            enqueueTasks(3 * brokers.size() / 2);
+            scenario.scheduler.runFor(10 * HANDLER_NANOS);
+            double framesPerTask = measureFramesPerTask(3 * brokers.size());
+            replacesHandledTasks = false;
+            scenario.runUntil(() -> handledCount == enqueuedCount);
+            return framesPerTask;
+        }
+
+        private double measureFramesPerTask(int taskCount) {
+            frameCount = 0;
+            int finalCount = handledCount + taskCount;
+            scenario.runUntil(() -> handledCount >= finalCount);
+            return (double) frameCount / taskCount;
+        }
+
+        private void enqueueTasks(int taskCount) {
+            for (int index = 0; index < taskCount; index++, enqueuedCount++) {
+                var unused = scenario.submit(
+                        brokers.get(enqueuedCount % brokers.size()),
+                        Scenario.createEnqueue("key" + enqueuedCount, "task" + enqueuedCount));
+            }
+        }
+
+        private CompletableFuture<Boolean> handleTask() {
+            var result = new CompletableFuture<Boolean>();
+            scenario.scheduler.schedule(HANDLER_NANOS, () -> {
+                handledCount++;
+                result.complete(true);
+                if (replacesHandledTasks) enqueueTasks(1);
+            });
+            return result;
+        }
     }
 }

@@ -18,15 +18,20 @@ class SlowStoreGroupScenarioTest {
 
     @Test
     void drainsTheFirstGroupIfNoneIsSlow() {
-        assertFirstGroupDrains(0);
+        assertFirstGroupDrains(0, 3 * SECOND);
     }
 
     @Test
     void drainsTheFirstGroupWhileTheSecondIsSlow() {
-        expectFailure("handled tasks of the healthy group", () -> assertFirstGroupDrains(SECOND * 9 / 10));
+        expectFailure("handled tasks of the healthy group", () -> assertFirstGroupDrains(SECOND * 9 / 10, 3 * SECOND));
     }
 
-    private static void assertFirstGroupDrains(long secondGroupDelayNanos) {
+    @Test
+    void drainsTheFirstGroupWhileTheSecondIsUnavailable() {
+        expectFailure("handled tasks of the healthy group", () -> assertFirstGroupDrains(600 * SECOND, 60 * SECOND));
+    }
+
+    private static void assertFirstGroupDrains(long secondGroupDelayNanos, long timeoutNanos) {
         var scenario = new Scenario(1, 2, 2);
         for (int group = 0; group < 2; group++) {
             String queue = "group-" + group;
@@ -55,7 +60,7 @@ class SlowStoreGroupScenarioTest {
                 "group-*",
                 WorkerOptions.getDefaults().withConcurrency(4),
                 task -> CompletableFuture.completedFuture(handledQueues.add(task.queue())));
-        scenario.scheduler.runFor(3 * SECOND);
+        scenario.scheduler.runFor(timeoutNanos);
 
         assertEquals(TASKS_PER_QUEUE, handledQueues.count("group-0"), "handled tasks of the healthy group");
     }

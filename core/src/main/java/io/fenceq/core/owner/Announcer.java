@@ -1,5 +1,7 @@
 package io.fenceq.core.owner;
 
+import static io.fenceq.core.common.Context.SECOND;
+
 import com.google.common.collect.Iterables;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
@@ -22,6 +24,15 @@ final class Announcer {
     static final int MAX_BROADCAST_SUBSCRIBERS = 4;
 
     static final int FAN_OUT_PER_TIMEOUT = 3;
+
+    /** Up to this many subscribers on other brokers, and one more per task, are told without a rate limit. */
+    private static final int UNLIMITED_SUBSCRIBER_COUNT = 32;
+
+    /**
+     * The mean interval between announcements to further subscribers, after a burst of one for each. While all slots are
+     * busy, every task would otherwise cost an announcement and a retraction per gateway.
+     */
+    private static final long LIMITED_INTERVAL_NANOS = SECOND / 32;
 
     private static final long NOT_WAITING = -1;
 
@@ -48,6 +59,11 @@ final class Announcer {
     private long waitStartNanos = NOT_WAITING;
 
     private long lastLocalPullNanos;
+
+    /** The time up to which the rate limit's permits are used. */
+    private long permitsUsedUntilNanos = Long.MIN_VALUE;
+
+    private boolean isAwaitingPermit;
 
     Announcer(Dispatcher dispatcher, Subscription subscription) {
         context = dispatcher.context;
@@ -132,7 +148,7 @@ final class Announcer {
             localTimer.scheduleBy(localSupplyEndNanos);
             if (taskCount <= 0) return;
         }
-        boolean isBroadcast = unannounced.size() + awaited.size() + overdue.size() <= MAX_BROADCAST_SUBSCRIBERS;
+        boolean isBroadcast = countRemoteSubscribers() <= MAX_BROADCAST_SUBSCRIBERS;
         announceToMore(isBroadcast ? unannounced.size() : taskCount - awaited.size(), taskCount);
     }
 
@@ -141,7 +157,8 @@ final class Announcer {
     }
 
     private void expireAnnouncements() {
-        int expiredCount = 0;
+        int expiredCount = isAwaitingPermit ? 1 : 0;
+        isAwaitingPermit = false;
         while (!awaited.isEmpty() && getOldestDeadlineNanos() <= context.getNanos()) {
             Subscriber subscriber = awaited.iterator().next();
             awaited.remove(subscriber);
@@ -154,9 +171,26 @@ final class Announcer {
 
     private void announceToMore(int subscriberCount, int taskCount) {
         for (int count = 0; count < subscriberCount && !unannounced.isEmpty(); count++) {
+            if (awaited.size() + overdue.size() >= UNLIMITED_SUBSCRIBER_COUNT + taskCount && !tryAcquirePermit()) {
+                isAwaitingPermit = true;
+                timeoutTimer.scheduleWithin(LIMITED_INTERVAL_NANOS);
+                break;
+            }
             announceTasks(unannounced.iterator().next(), taskCount);
         }
         if (!awaited.isEmpty() && !unannounced.isEmpty()) timeoutTimer.scheduleBy(getOldestDeadlineNanos());
+    }
+
+    private boolean tryAcquirePermit() {
+        long burstStartNanos = context.getNanos() - countRemoteSubscribers() * LIMITED_INTERVAL_NANOS;
+        long usedUntilNanos = Math.max(permitsUsedUntilNanos, burstStartNanos) + LIMITED_INTERVAL_NANOS;
+        if (usedUntilNanos > context.getNanos()) return false;
+        permitsUsedUntilNanos = usedUntilNanos;
+        return true;
+    }
+
+    private int countRemoteSubscribers() {
+        return unannounced.size() + awaited.size() + overdue.size();
     }
 
     private void announceTasks(Subscriber subscriber, int taskCount) {

@@ -91,6 +91,18 @@ class FlowControlTest {
         }
     }
 
+    @Test
+    void refusesStreamsBeyondTheLimit() throws Exception {
+        try (TestBroker broker = startWithSmallBudget()) {
+            var channel = broker.openChannel();
+            for (int index = 0; index < SMALL_BUDGET_BYTES / (4 << 10); index++)
+                new TestStream(channel).startReading().waitForFrame(frame -> true);
+            assertEquals(
+                    ErrorCode.OVERLOADED,
+                    new TestStream(channel).startReading().waitForProblem().getCode());
+        }
+    }
+
     private static TestBroker startWithSmallBudget() throws Exception {
         return TestBroker.start("broker-0", new InMemoryCluster(TestBroker.SHARD_COUNT), SMALL_BUDGET_BYTES);
     }

@@ -28,6 +28,9 @@ final class GrpcCall {
 
     private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(250);
 
+    /** An estimate for the buffer, promise and queue entry of a message, which far exceed the size of a heartbeat. */
+    private static final int UNSENT_MESSAGE_BYTES = 768;
+
     interface Listener {
         /** Input arrived or ended, or delayed output was written. */
         void onProgress();
@@ -48,6 +51,7 @@ final class GrpcCall {
     private long incompleteSinceNanos;
 
     private long unsentBytes;
+    private long unsentMessageCount;
     private long unsentSinceNanos;
     private long lastWriteNanos;
     private long chargedBytes;
@@ -118,6 +122,7 @@ final class GrpcCall {
         }
         int byteCount = ClientLimits.GRPC_PREFIX_BYTES + message.getSerializedSize();
         unsentBytes += byteCount;
+        unsentMessageCount++;
         outputBudget.addBytes(byteCount);
         written.addListener(result -> handleWritten(byteCount));
         scheduleStallCheck();
@@ -153,7 +158,7 @@ final class GrpcCall {
     }
 
     private void chargeBuffers() {
-        long delta = input.getCapacity() + unsentBytes - chargedBytes;
+        long delta = input.getCapacity() + unsentBytes + UNSENT_MESSAGE_BYTES * unsentMessageCount - chargedBytes;
         chargedBytes += delta;
         exchange.addHeldBytes(delta);
     }
@@ -178,6 +183,7 @@ final class GrpcCall {
 
     private void handleWritten(int byteCount) {
         unsentBytes -= byteCount;
+        unsentMessageCount--;
         outputBudget.addBytes(-byteCount);
         lastWriteNanos = exchange.connection.getNanos();
         // Netty is in the middle of a flush here.

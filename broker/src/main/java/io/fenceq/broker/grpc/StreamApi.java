@@ -2,7 +2,10 @@ package io.fenceq.broker.grpc;
 
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.http.Exchange;
+import io.fenceq.broker.problem.ApiException;
 import io.fenceq.core.common.MemoryBudget;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +27,12 @@ public final class StreamApi {
     }
 
     public void serveStream(Exchange exchange) {
+        // Eviction alone is too late for a burst, because a gateway drops an ended stream only in a later task.
+        long maxStreamCount = outputBudget.getLimitBytes() / STREAM_BYTES;
+        if (streams.size() >= maxStreamCount) {
+            throw new ApiException(Problems.create(
+                    ErrorCode.OVERLOADED, "the broker has its limit of " + maxStreamCount + " streams"));
+        }
         var call = new GrpcCall(
                 GrpcResponses.requireGrpcExchange(exchange), exchange.connection.inputBudget, outputBudget);
         var stream = new GrpcStream(exchange, call, gatewayAccess);

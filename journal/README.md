@@ -74,3 +74,135 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Figures of 0.3.0](release-figures.md) | Latency and throughput on one machine |
 | [Packages and artifacts](packages.md) | Package boundaries, and what a node loads |
 | [The duration and reliability of CI](ci.md) | Testing modules independently, and the causes of flaky tests |
+
+## Bugs of 0.4.0
+
+Each file says who found the bug, its cause, the fix, its cost and its test. [Their total cost](cost-of-fixes.md) was measured together.
+
+- [A batch kept the second of two duplicates](batch-keeps-second-duplicate.md)
+- [A batch was split by outdated routes](batch-split-by-cached-routes.md)
+- [A broker on a database copy reached the original cluster](database-copy-reached-original-cluster.md)
+- [A broker without its writer connection kept its shards](postgres-missing-connection.md)
+- [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
+- [A clock jump ended deduplication windows](clock-jump-ends-deduplication-window.md)
+- [A commit above 32 MiB was resent for ever](oversized-commit.md)
+- [A connection that lost only requests moved after 20 s](connection-that-loses-requests.md)
+- [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
+- [A corrupt MANIFEST spread by checkpoint](corrupt-checkpoint-spreads.md)
+- [A database password appeared in errors](password-in-errors.md)
+- [A default isolation level stopped brokers](postgres-default-isolation.md)
+- [A dialog cancelled successors that it had not counted](dialog-cancels-uncounted-successors.md)
+- [A discarded task key became a task](discarded-task-key-becomes-task.md)
+- [A disconnected broker blocked all starts](postgres-migration-lock.md)
+- [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
+- [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
+- [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
+- [A late copy of an enqueue created a second task](late-enqueue-copy.md)
+- [A late extension shortened a confirmed lease](late-extension-copy.md)
+- [A lease expired before its hand-out was committed](lease-expired-before-hand-out.md)
+- [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
+- [A long gRPC refusal changed its status](grpc-trailer-size.md)
+- [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)
+- [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
+- [A made-up receipt revealed tasks beyond the scope](forged-receipt-probe.md)
+- [A missing segment brought back a truncated entry](lost-middle-segment.md)
+- [A new cluster at a removed replica's address joined the old one](new-cluster-at-removed-address.md)
+- [A node loaded a certificate of another authority](certificate-of-another-authority.md)
+- [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
+- [A poll returned a task whose lease had ended](poll-held-expired-lease.md)
+- [A poll returned nothing although a task was ready](poll-misses-ready-task.md)
+- [A poll's response exceeded its size limit](poll-size-limit.md)
+- [A power loss undid a revocation](power-loss-undid-file-changes.md)
+- [A producer never recovered from a burst](producer-after-burst.md)
+- [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
+- [A queue that was created again had the deleted queue's SQS attributes](recreated-queue-has-cached-attributes.md)
+- [A queue that was reported as paused handed out tasks](unsynchronized-pause.md)
+- [A recovered replica exited once more](recovered-replica-exits-again.md)
+- [A refused duplicate call let a successor overtake](refused-duplicate-enqueue.md)
+- [A refused restore migrated a running database](refused-restore-migrated-database.md)
+- [A removed node kept the followers `recovering`](removed-node-with-higher-term.md)
+- [A repair by filter reordered a key's tasks](repair-by-filter-reorders-key.md)
+- [A repair command changed another ordering key's task](repair-command-ignores-ordering-key.md)
+- [A repair continued under the next user's name](sign-out-kept-state.md)
+- [A repeat was delivered after `DeduplicationScope` changed](deduplication-after-scope-change.md)
+- [A repeated enqueue returned another task ID after a redrive](repeated-enqueue-after-redrive.md)
+- [A repeated poll restored an expired lease](repeated-poll-revives-lease.md)
+- [A repeated purge deleted later messages](repeated-purge-deletes-later-messages.md)
+- [A replaced archive file went unnoticed](replaced-archive-file.md)
+- [A replica change through the removed node could not be repeated](replica-change-through-removed-node.md)
+- [A replica discarded committed entries for an incomplete leader](committed-entry-discarded.md)
+- [A replica that lost the end of its log counted as intact](lost-log-end.md)
+- [A replica that was restored in place counted as intact](restore-in-place.md)
+- [A restarted replica forgot its log hold](forgotten-log-hold.md)
+- [A restored scheduled task overtook the replayed tasks](restored-scheduled-task-order.md)
+- [A retried deletion purged the queue that was created again](retried-deletion-purges-recreated-queue.md)
+- [A retry changed tasks that nobody had selected](retry-changes-unselected-tasks.md)
+- [A revoked token acted through a slow upload](revoked-token-upload.md)
+- [A role's statement timeout stopped the store](postgres-statement-timeout.md)
+- [A running producer reordered the replay after a restore](replay-behind-failed-enqueue.md)
+- [A search result opened another account's task](search-opened-another-task.md)
+- [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
+- [A second `close()` returned with calls pending](concurrent-close.md)
+- [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
+- [A start during a restore erased the sign of a copy](start-during-restore.md)
+- [A state beyond the longest log survived a recovery](state-beyond-log.md)
+- [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
+- [A step of the database's clock disabled failover](postgres-clock-step.md)
+- [A successful purge left messages](purge-leaves-messages.md)
+- [A task was pushed after go_away](push-after-go-away.md)
+- [A warning at connection time stopped a shard](postgres-connection-warning.md)
+- [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
+- [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
+- [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
+- [An SQS batch failed valid entries](sqs-batch-blames-valid-entries.md)
+- [An SQS message that is replayed after a restore has another idempotency key](sqs-replay-changes-idempotency-key.md)
+- [An applied failure or release was answered as stale](applied-outcome-rejected.md)
+- [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
+- [An evicted partition overwrote the live one](evicted-partition-changed.md)
+- [Arguments of a wrong type in the TypeScript producer](typescript-argument-types.md)
+- [Below the disk reserve, SQS refused repeats and blocked a group](sqs-below-disk-reserve.md)
+- [Brokers resumed after an asynchronous promotion](asynchronous-promotion.md)
+- [Callers without a token exhausted a broker's heap](client-port-memory.md)
+- [Failed enqueues that were repeated in order committed in another order](repeated-enqueues-reordered.md)
+- [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
+- [Headers in a Map were dropped](typescript-map-headers.md)
+- [Health and reflection calls had no timeout](health-call-timeouts.md)
+- [In a backlog, messages per task grew with the number of brokers](announcements-grow-with-brokers.md)
+- [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
+- [Long names were listed out of order](long-names-listed-out-of-order.md)
+- [No leader after a disk is lost while the leader removes itself](lost-disk-during-leader-removal.md)
+- [No leader after a replica missed a replica change](missed-replica-change.md)
+- [No progress while the brokers are cut off from each other](brokers-cut-off-from-each-other.md)
+- [No progress while the store's leader is cut off from the brokers](unreachable-store-leader.md)
+- [One SQS request stopped the broker](unpaired-surrogate-stops-broker.md)
+- [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
+- [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)
+- [Restarts filled the disk](restarts-fill-the-disk.md)
+- [SQS confirmed a deletion with a handle from before a restore](receipt-of-lost-task.md)
+- [SQS dead-lettered messages that nobody had received](undelivered-message-is-dead-lettered.md)
+- [Settings were accepted but misread](misread-settings.md)
+- [Some refused operator requests had no audit record](unaudited-refusals.md)
+- [Store addresses of two clusters](addresses-of-two-clusters.md)
+- [The Raft library's buffer pool exhausted the heap](replication-buffer-pool.md)
+- [The SDKs confirmed an enqueue from an outdated lookup](enqueue-confirmed-from-cache.md)
+- [The SQS identity of a message omitted its step](sqs-message-identity-omits-step.md)
+- [The TypeScript SDK ignored unknown fields](typescript-unknown-fields.md)
+- [The TypeScript worker started handlers after `shutdown()`](typescript-handlers-after-shutdown.md)
+- [The dashboard showed wrong states](dashboard-wrong-states.md)
+- [The emptied first replica elected itself](first-replica-elects-itself.md)
+- [The expiry sweep deleted a new task](expiry-sweep-deleted-new-row.md)
+- [The outbox example kept a key suspended after its row was corrected](outbox-corrected-row.md)
+- [The password file was ignored with several hosts](password-file-with-several-hosts.md)
+- [Three faults of a receive that moves dead letters](sqs-receive-after-moves.md)
+- [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
+- [Two calls could both be told that they had created a task](colliding-call-ids.md)
+- [Two relaxed checks](relaxed-status-and-watermark-checks.md)
+- [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)
+- [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
+- [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
+- [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
+- [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)
+- [`getTaskPayload` broke the TypeScript client's connection after a restore](typescript-payload-task-id.md)
+- [`rate-limit delete` asked for no confirmation](unconfirmed-rate-limit-deletion.md)
+- [`store recover` never finished after a replica move](recover-after-replica-move.md)
+- [`store recover` refused a majority with corrupt logs](recover-with-corrupt-logs.md)

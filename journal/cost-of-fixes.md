@@ -1,0 +1,15 @@
+# What the fixes of 0.4.1 cost together
+
+`reference` (40,000 queues, 6,000 workers, 30,000 tasks/s, 0.5% store timeouts) ran on a new `cluster up` for 20 s of warm-up and 30 s of measurement, on a 32-vCPU AMD EPYC
+virtual machine with JDK 17. The two builds alternated, in the order of the table. Every run completed the offered load, with no failed enqueue and no violation in 1,500,376 tasks.
+
+| Build | Dispatch p50 / p99 / p99.9 (ms) | Server CPU per task (µs) | Steal (cores) |
+|---|---|---|---|
+| 0.4.0 (00f5f9f) | 5.00 / 20.06 / 27.81 | 252.6 | 3.50 |
+| ead904b | 4.92 / 31.92 / 46.98 | 262.1 | 3.51 |
+| 0.4.0 | 3.87 / 21.34 / 72.90 | 260.4 | 2.41 |
+| ead904b | 2.82 / 10.13 / 18.50 | 278.1 | 0.65 |
+| 0.4.0 | 2.47 / 7.26 / 13.16 | 272.5 | 0.25 |
+| ead904b | 2.33 / 7.97 / 43.65 | 273.2 | 0.05 |
+
+Latency follows the steal, so these runs do not separate the builds. The median CPU time is 5% higher, and the ranges overlap. No fix was measured alone.

@@ -28,7 +28,7 @@ class SlowStoreGroupScenarioTest {
 
     @Test
     void drainsTheFirstGroupWhileTheSecondIsUnavailable() {
-        expectFailure("handled tasks of the healthy group", () -> assertFirstGroupDrains(600 * SECOND, 60 * SECOND));
+        assertFirstGroupDrains(600 * SECOND, 60 * SECOND);
     }
 
     private static void assertFirstGroupDrains(long secondGroupDelayNanos, long timeoutNanos) {
@@ -63,5 +63,7 @@ class SlowStoreGroupScenarioTest {
         scenario.scheduler.runFor(timeoutNanos);
 
         assertEquals(TASKS_PER_QUEUE, handledQueues.count("group-0"), "handled tasks of the healthy group");
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> false);
+        scenario.runUntil(scenario.cluster.getState()::isDrained);
     }
 }

@@ -222,7 +222,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     }
 
     /** Ends the tenure. Requests in batches that were sent have an unknown outcome. */
-    void fence() {
+    public void fence() {
         if (isFenced) return;
         isFenced = true;
         listener.onFenced();

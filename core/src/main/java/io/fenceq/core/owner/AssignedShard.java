@@ -110,6 +110,15 @@ final class AssignedShard implements ShardListener, EnqueueTarget {
         if (shard != null) shard.verifyOwnership();
     }
 
+    int getStoreGroup() {
+        return owner.context.layout.getGroup(id);
+    }
+
+    /** Abandons the uncommitted work, as if another owner had taken the shard. */
+    void endTenure() {
+        if (shard != null) shard.tenure.fence();
+    }
+
     /**
      * Stops serving and finishes the pending commits. The next owner does not wait for that: it needs two store round
      * trips to acquire, and the gateways retry whatever it fences.

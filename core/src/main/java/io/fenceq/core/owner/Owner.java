@@ -3,6 +3,8 @@ package io.fenceq.core.owner;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
@@ -27,6 +29,7 @@ import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.MembershipView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +57,7 @@ public final class Owner {
     final FrameWriter.Outbox outbox;
 
     private final Map<Integer, AssignedShard> shardsById = new LinkedHashMap<>();
+    private final Set<AssignedShard> pendingHandOvers = new LinkedHashSet<>();
     private final Map<Long, GatewayConnection> connectionsByGatewayId = new TreeMap<>();
     private final Map<Long, GatewayConnection> localConnectionsByGatewayId = new TreeMap<>();
     private final Set<Long> interruptedSessionIds = new HashSet<>();
@@ -64,7 +68,6 @@ public final class Owner {
     private final OwnerHost host;
     private MembershipView appliedView;
     private int ownedShardCount;
-    private int pendingHandOverCount;
     private long noticePauseEndNanos;
 
     public Owner(
@@ -84,12 +87,7 @@ public final class Owner {
         reporter = new OwnerReporter(context, this::listOpenShards);
         appliedView = membership.getView();
         membership.addListener(this::applyPlacement);
-        new StoreGroupMonitor(
-                        context,
-                        pipelines,
-                        membership::isViewFresh,
-                        groups -> host.reportUnreachableGroups(threadIndex, groups))
-                .start();
+        new StoreGroupMonitor(context, pipelines, membership::isViewFresh, this::handleUnreachableGroups).start();
     }
 
     public LinkListener<GatewayFrame> acceptGateway(Link<OwnerFrame> link) {
@@ -112,7 +110,7 @@ public final class Owner {
                 appliedView.version(),
                 shardsById.size(),
                 ownedShardCount,
-                pendingHandOverCount == 0 && ownedShardCount == shardsById.size());
+                pendingHandOvers.isEmpty() && ownedShardCount == shardsById.size());
     }
 
     public void describeShards(DescribeOwner query, Consumer<OwnerReport> callback) {
@@ -181,6 +179,14 @@ public final class Owner {
         checkState(ownedShardCount >= 0, "ownedShardCount=%s", ownedShardCount);
     }
 
+    /** A lease that awaits such a group holds a worker's credit, which the queues of the other groups need. */
+    private void handleUnreachableGroups(List<Integer> groups) {
+        host.reportUnreachableGroups(threadIndex, groups);
+        for (AssignedShard shard : ImmutableList.copyOf(Iterables.concat(shardsById.values(), pendingHandOvers))) {
+            if (groups.contains(shard.getStoreGroup())) shard.endTenure();
+        }
+    }
+
     private List<Shard> listOpenShards() {
         return shardsById.values().stream()
                 .map(AssignedShard::getShard)
@@ -215,8 +221,8 @@ public final class Owner {
                     || assignee.index() != threadIndex) {
                 AssignedShard shard = shardsById.remove(id);
                 if (shard == null) continue;
-                pendingHandOverCount++;
-                shard.handOver(() -> pendingHandOverCount--);
+                pendingHandOvers.add(shard);
+                shard.handOver(() -> pendingHandOvers.remove(shard));
             } else if (!shardsById.containsKey(id)) {
                 shardsById.put(id, new AssignedShard(this, id));
             } else if (hasMissedView) {

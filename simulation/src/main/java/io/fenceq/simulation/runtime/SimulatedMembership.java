@@ -31,6 +31,17 @@ final class SimulatedMembership {
     void register(Member member, Object connection) {
         long nowNanos = scheduler.getTimeNanos();
         registrationsByName.put(member.name(), new Registration(member, connection, nowNanos));
+        expireMembers();
+    }
+
+    /** Returns whether another process with the name of {@code member} still sends heartbeats. */
+    boolean isNameTaken(Member member) {
+        if (view.hasOtherIncarnation(member)) expireMembers();
+        return view.hasOtherIncarnation(member);
+    }
+
+    private void expireMembers() {
+        long nowNanos = scheduler.getTimeNanos();
         long timeoutNanos = MEMBER_TIMEOUT_NANOS * MembershipView.getHeartbeatFactor(registrationsByName.size());
         removeIf(other -> nowNanos - other.heartbeatNanos() > timeoutNanos);
     }

@@ -201,6 +201,7 @@ public final class SimulatedStore {
         private final Node node;
         private Consumer<MembershipView> viewListener = view -> {};
         private boolean isInView;
+        private boolean hasRegistered;
         private boolean isClosed;
 
         Connection(Node node) {
@@ -294,7 +295,8 @@ public final class SimulatedStore {
                     reply(0, () -> deliverView(previousView, viewListener));
                     return;
                 }
-                membership.register(member, this);
+                if (!hasRegistered || !membership.isNameTaken(member)) membership.register(member, this);
+                hasRegistered = true;
                 MembershipView view = membership.getView();
                 reply(0, () -> deliverView(view, callback));
             });

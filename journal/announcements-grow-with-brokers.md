@@ -6,10 +6,10 @@
 
 **Partial fix.** Announcements beyond 32 gateways and one per task have a rate limit of 32 a second. Its burst is one per gateway, so an isolated task still finds the last free slot at once.
 
-| Simulated brokers, each with one worker slot | 16 | 40 | 160 |
-|---|---|---|---|
-| Frames between brokers per task in a lasting backlog, before | 21 | 48 | 145 |
-| After | 21 | 48 | 59 |
+| Simulated brokers, each with one worker slot | 16 | 40 | 160 | 400 |
+|---|---|---|---|---|
+| Frames between brokers per task in a lasting backlog, before | 21 | 48 | 145 | 351 |
+| After | 21 | 48 | 59 | 64 |
 
 **Cost.** With n > 32 gateways of one pool and nearly all slots busy, a task can need n / 32 seconds to find a free slot.
 

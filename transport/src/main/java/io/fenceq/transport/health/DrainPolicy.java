@@ -13,6 +13,9 @@ final class DrainPolicy {
     private static final int MAX_RECOVERY_PERIODS = 16 * MIN_RECOVERY_PERIODS;
     private static final int EARLY_RECOVERY_PERIODS = 2_000 / PERIOD_MILLIS;
 
+    /** After a return, a waiting peer needs one window of measurements to drain, and its report must arrive here. */
+    private static final int PEER_PRIORITY_PERIODS = 3 * SignalWindow.PERIOD_COUNT;
+
     /** A shorter saturation of the peers may be the cost of the move itself. */
     private static final int OVERLOAD_PERIODS = 5_000 / PERIOD_MILLIS;
 
@@ -67,8 +70,13 @@ final class DrainPolicy {
     private void updateRecovery(Verdict verdict, PeerState peers) {
         recoveredPeriodCount = verdict == Verdict.RECOVERED ? recoveredPeriodCount + 1 : 0;
         boolean arePeersOverloaded = saturationPeriodCount >= OVERLOAD_PERIODS;
-        int requiredPeriods =
-                arePeersOverloaded || peers == PeerState.SLOW ? EARLY_RECOVERY_PERIODS : requiredRecoveryPeriods;
+        boolean isPeerWaiting = peers == PeerState.SLOW;
+        // A process that became slow again after its last return seems recovered whenever it has no work.
+        boolean isFirstDrain = requiredRecoveryPeriods == MIN_RECOVERY_PERIODS;
+        int requiredPeriods = arePeersOverloaded || (isPeerWaiting && isFirstDrain)
+                ? EARLY_RECOVERY_PERIODS
+                : requiredRecoveryPeriods;
+        blockedPeriodCount = isPeerWaiting ? PEER_PRIORITY_PERIODS : 0;
         isDrained = recoveredPeriodCount < requiredPeriods && peers != PeerState.DRAINED_WITH_PRIORITY;
         holdDownPeriodCount = arePeersOverloaded ? 2 * requiredRecoveryPeriods : 0;
     }

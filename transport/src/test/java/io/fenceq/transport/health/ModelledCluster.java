@@ -75,7 +75,7 @@ final class ModelledCluster {
         final SlownessDetector detector;
         private final Map<String, Object> connectionsByPeerName = new HashMap<>();
         private double pauseEndMillis;
-        private int drainCount;
+        int drainCount;
 
         private Machine(String name, List<String> names) {
             detector = new SlownessDetector(name, SlownessDetector.BROKER_LINK_COUNT, this, random.split());

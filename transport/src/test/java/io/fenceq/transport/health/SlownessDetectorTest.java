@@ -146,6 +146,21 @@ class SlownessDetectorTest {
     }
 
     @Test
+    void alternatesWithBackoffIfTwoMachinesAreSlowOnlyWhileTheyHaveWork() {
+        runSeeds(5, cluster -> {
+            List<Machine> slowMachines = cluster.machines.subList(3, 5);
+            slowMachines.forEach(machine -> machine.usedCores = 0.1);
+            for (int step = 0; step < 4_000; step++) {
+                for (Machine machine : slowMachines) machine.cpuWaitMillis = machine.isDrained() ? 0.1 : 40;
+                cluster.runSeconds(0.1);
+            }
+            List<Integer> drainCounts =
+                    slowMachines.stream().map(machine -> machine.drainCount).toList();
+            assertTrue(drainCounts.stream().allMatch(count -> count >= 3 && count <= 4), "drainCounts=" + drainCounts);
+        });
+    }
+
+    @Test
     void drainsSecondMachineOnlyAfterFirstHasReturned() {
         runSeeds(3, cluster -> {
             cluster.machines.get(2).injectFault(Signal.SLOW_DISK);

@@ -271,6 +271,49 @@ class AdmissionControlTest {
         assertEquals(0, load.refusedCount);
     }
 
+    /** The other queue starts after the outage, so it has no refusals and is regular work. */
+    @ParameterizedTest
+    @CsvSource({"80, 100, 0", "80, 100, 200", "200, 250, 0", "200, 250, 200"})
+    void acceptsTheSameLoadAfterAnOutageOfAStoreWithRecurringStalls(
+            int stallMillis, int periodMillis, int otherTasksPerSecond) {
+        Load other = model.addLoad("other", 1).startWorker();
+        Load load = model.addLoad("load", 2).startWorker();
+        load.tasksPerSecond = CAPACITY * 3 / 10;
+        load.isRetrying = true;
+        model.runSeconds(1);
+        model.stallRepliesPeriodically(stallMillis, periodMillis);
+        model.runSeconds(4);
+        assertEquals(0, load.refusedCount, "refusals before the outage");
+
+        load.expectsOutage = true;
+        model.stallStoreMillis(8_000);
+        model.runSeconds(10);
+        assertAtLeast(1, load.refusedCount);
+
+        other.tasksPerSecond = otherTasksPerSecond;
+        model.runSeconds(16);
+        model.runSeconds(2);
+        assertEquals(0, load.refusedCount + other.refusedCount);
+        assertAtLeast(0.9 * 2 * load.tasksPerSecond, load.handOutCount);
+    }
+
+    @Test
+    void stopsRefusingAfterAColdStartOfAStoreWithRecurringStalls() {
+        Load other = model.addLoad("other", 1).startWorker();
+        Load load = model.addLoad("load", 1).startWorker();
+        model.stallRepliesPeriodically(80, 100);
+        model.setCapacity(CAPACITY / 10);
+        other.tasksPerSecond = 200;
+        load.tasksPerSecond = CAPACITY / 2;
+        model.runSeconds(6);
+        assertAtLeast(1, load.refusedCount);
+
+        model.setCapacity(CAPACITY);
+        model.runSeconds(12);
+        model.runSeconds(2);
+        assertEquals(0, load.refusedCount);
+    }
+
     @Test
     void drainsABacklogWithoutRefusingOtherQueues() {
         Load others = model.addLoad("other", 2).startWorker();

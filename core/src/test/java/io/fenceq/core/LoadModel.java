@@ -23,6 +23,7 @@ import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.store.Member;
@@ -77,6 +78,8 @@ final class LoadModel implements Clock {
     private long jitterNanos;
     private long storeBusyUntilNanos;
     private long lastReplyNanos;
+    private long replyStallNanos;
+    private long replyPeriodNanos = SECOND;
 
     LoadModel(int tasksPerSecond, long seed) {
         random = new SplittableRandom(seed);
@@ -86,7 +89,7 @@ final class LoadModel implements Clock {
             boolean isWrite = method.getName().equals("write");
             if (!isWrite && !method.getName().equals("read")) return method.invoke(connection, arguments);
             schedule(
-                    isWrite ? computeWriteDelay((List<?>) arguments[1]) : drawRoundTrip(),
+                    extendToEndOfStall(isWrite ? computeWriteDelay((List<?>) arguments[1]) : drawRoundTrip()),
                     () -> invokeMethod(method, connection, arguments));
             return null;
         });
@@ -142,6 +145,12 @@ final class LoadModel implements Clock {
         schedule(periodMillis * MILLISECOND, () -> pauseStorePeriodically(pauseMillis, periodMillis));
     }
 
+    /** The store answers nothing in the first {@code stallMillis} of each period, but keeps its capacity. */
+    void stallRepliesPeriodically(long stallMillis, long periodMillis) {
+        replyStallNanos = stallMillis * MILLISECOND;
+        replyPeriodNanos = periodMillis * MILLISECOND;
+    }
+
     /** Creates queues that share a load, which starts at a rate of 0 and without a worker. */
     Load addLoad(String name, int queueCount) {
         for (int index = 0; index < queueCount; index++) {
@@ -178,6 +187,10 @@ final class LoadModel implements Clock {
         actionsByNanos
                 .computeIfAbsent(nowNanos + delayNanos, nanos -> new ArrayDeque<>(2))
                 .add(action);
+    }
+
+    private long extendToEndOfStall(long delayNanos) {
+        return delayNanos + Math.max(0, replyStallNanos - (nowNanos + delayNanos) % replyPeriodNanos);
     }
 
     private long drawRoundTrip() {
@@ -220,6 +233,9 @@ final class LoadModel implements Clock {
         /** Whether a refused enqueue is repeated after 1 to 2 s, as by an SDK without retry budget. */
         boolean isRetrying;
 
+        /** Whether requests may time out. The worker then repeats its request. */
+        boolean expectsOutage;
+
         /** If positive, an enqueue is repeated after this long without an answer, and 100 ms after a refusal. */
         int timeoutMillis;
 
@@ -235,6 +251,8 @@ final class LoadModel implements Clock {
         private final int queueCount;
         private final Map<String, Long> startNanosByTaskKey = new HashMap<>();
         private final List<Long> dispatchNanos = new ArrayList<>();
+        private final Map<Long, Request> outcomesById = new HashMap<>();
+        private long lastOutcomeId;
         private LinkListener<ClientFrame> stream;
         private double dueTaskCount;
 
@@ -267,12 +285,21 @@ final class LoadModel implements Clock {
             for (LeasedTask task : frame.getTasksList()) {
                 handOutCount++;
                 if (task.getAttempt() == 1) dispatchNanos.add(nowNanos - startNanosByTaskKey.remove(task.getTaskKey()));
-                Request.Builder outcome = reply.addRequestsBuilder();
+                Request.Builder outcome = reply.addRequestsBuilder().setId(++lastOutcomeId);
                 if (isFailing)
                     outcome.getFailTaskBuilder().setReceipt(task.getReceipt()).setRetryDelayMillis(50);
                 else outcome.getCompleteTaskBuilder().setReceipt(task.getReceipt());
+                outcomesById.put(outcome.getId(), outcome.build());
             }
-            frame.getResponsesList().forEach(response -> assertFalse(response.hasProblem(), response::toString));
+            for (Response response : frame.getResponsesList()) {
+                Request outcome = outcomesById.remove(response.getId());
+                if (expectsOutage && response.getProblem().getRetryable()) {
+                    reply.addRequests(outcome);
+                    outcomesById.put(outcome.getId(), outcome);
+                } else {
+                    assertFalse(response.hasProblem(), response::toString);
+                }
+            }
             schedule(0, () -> stream.onFrame(reply.build()));
         }
 
@@ -282,6 +309,7 @@ final class LoadModel implements Clock {
         }
 
         private void resetMeasurements() {
+            acceptedCount = 0;
             refusedCount = 0;
             handOutCount = 0;
             dispatchNanos.clear();
@@ -323,9 +351,10 @@ final class LoadModel implements Clock {
             startNanosByTaskKey.put(taskKey, nowNanos);
             gateway.submit(Principal.ANONYMOUS, request, response -> {
                 if (!response.hasProblem()) return;
-                assertEquals(ErrorCode.OVERLOADED, response.getProblem().getCode());
+                if (!expectsOutage)
+                    assertEquals(ErrorCode.OVERLOADED, response.getProblem().getCode());
                 refusedCount++;
-                startNanosByTaskKey.remove(taskKey);
+                if (!expectsOutage) startNanosByTaskKey.remove(taskKey);
                 if (isRetrying) schedule(random.nextLong(SECOND, 2 * SECOND), () -> enqueueTask(request));
             });
         }

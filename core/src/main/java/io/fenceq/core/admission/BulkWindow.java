@@ -39,7 +39,7 @@ final class BulkWindow {
     /** Work starts at an even pace of this multiple of size / latency. A burst would delay the work behind it. */
     private static final double PACING_GAIN = 1.25;
 
-    /** Whether queues with refusals may fit at full throughput. The target is then the highest one. */
+    /** Whether queues with refusals may fit at full throughput. Only the total window then limits them. */
     boolean isCatchingUp;
 
     private double size = INITIAL_SIZE;
@@ -90,7 +90,7 @@ final class BulkWindow {
     }
 
     void updateSize(
-            Sample sample, long nowNanos, boolean hasRegularWork, boolean isTotalWindowFull, double idleLatencyNanos) {
+            Sample sample, long nowNanos, boolean hasRegularWork, boolean isTotalWindowFull, TotalWindow total) {
         double weight = Math.min(MAX_WEIGHT, (double) (nowNanos - sample.startNanos) / AVERAGING_NANOS);
         bulkEnqueueCount += sample.bulkEnqueueCount - weight * bulkEnqueueCount;
         regularCount += sample.regularCount - weight * regularCount;
@@ -113,7 +113,7 @@ final class BulkWindow {
         // At its minimum, bulk work is not the cause of the latency.
         if (sample.peakBulkCost <= 2 * minSize && !isTotalWindowFull) moveBase(latencyNanos, weight / 2);
 
-        double ratio = computeTargetNanos(hasRegularWork, idleLatencyNanos) / latencyNanos;
+        double ratio = computeTargetNanos(hasRegularWork, total) / latencyNanos;
         hasReachedTarget |= ratio < 1;
         double factor = hasReachedTarget ? StrictMath.pow(ratio, EXPONENT) : 2;
         double roundTripCount = Math.min(1, (nowNanos - lastResizeNanos) / latencyNanos);
@@ -130,9 +130,10 @@ final class BulkWindow {
         baseNanos += weight * (Math.min(latencyNanos, 2 * baseNanos) - baseNanos);
     }
 
-    private double computeTargetNanos(boolean hasRegularWork, double idleLatencyNanos) {
+    private double computeTargetNanos(boolean hasRegularWork, TotalWindow total) {
         double minNanos = Math.max(BASE_FACTOR * baseNanos, MIN_TARGET_NANOS);
-        double maxNanos = Math.max(minNanos, 2 * idleLatencyNanos + BATCHING_NANOS);
+        double maxNanos =
+                Math.max(minNanos, 2 * total.getBaseLatencyNanos() + total.getStallDelayNanos() + BATCHING_NANOS);
         double majority = Math.max(1, bulkEnqueueCount / (BULK_MAJORITY * Math.max(1, regularCount)));
         double targetNanos = majority * majority * minNanos;
         isYielding = hasRegularWork && !isCatchingUp && targetNanos <= maxNanos;

@@ -9,6 +9,7 @@ import io.fenceq.protocol.Enqueues;
  * Decides whether the queues that are behind are a flood: whether they would not catch up even at full throughput, so that
  * little is lost by holding them to the latency of the others. It compares the cost that they demand with the cost that they
  * start. Demand is estimated from sampled task keys, and leaves retries out, or a flood would sustain itself.
+ * A demand within the {@link PeakThroughput} is no flood, however little the {@link BulkWindow} lets it start.
  */
 final class FloodDetector {
     // The demanded cost per started cost at which a flood begins.
@@ -26,6 +27,7 @@ final class FloodDetector {
     private static final long MIN_PERIOD_NANOS = 200 * MILLISECOND;
     private static final long MAX_PERIOD_NANOS = 2 * SECOND;
 
+    private final PeakThroughput peakThroughput = new PeakThroughput();
     private boolean isFlooded;
     private long nextReleaseNanos;
 
@@ -34,6 +36,7 @@ final class FloodDetector {
     private int sampleCount;
     private long demandedCost;
     private long startedCost;
+    private long otherQueuesCost;
 
     boolean isFlooded() {
         return isFlooded;
@@ -45,8 +48,11 @@ final class FloodDetector {
         demandedCost += (long) Enqueues.SAMPLE_INTERVAL * cost;
     }
 
-    void recordStart(int cost) {
-        startedCost += cost;
+    /** Call it for every enqueue. {@code isMeasured} says whether its queue's demand is sampled. */
+    void recordStart(int cost, boolean isMeasured, long nowNanos) {
+        peakThroughput.recordStart(cost, nowNanos);
+        if (isMeasured) startedCost += cost;
+        else otherQueuesCost += cost;
     }
 
     /** Call it periodically, with the signs that any queue is behind. */
@@ -68,7 +74,13 @@ final class FloodDetector {
         // Three standard deviations of the number of samples.
         double errorFactor = 1 + 3 / Math.sqrt(Math.max(1, sampleCount));
         double releaseRatio = nowNanos >= nextReleaseNanos ? RELEASE_RATIO : RATIO_WITH_REFUSALS;
-        if (ratio > RELEASE_RATIO * errorFactor) {
+        double availableCost =
+                peakThroughput.getCostPerNano() * (double) (nowNanos - periodStartNanos) - (double) otherQueuesCost;
+        if (isFlooded && demandedCost <= availableCost) {
+            isFlooded = false;
+        } else if (!isFlooded && demandedCost <= availableCost * errorFactor) {
+            return false;
+        } else if (ratio > RELEASE_RATIO * errorFactor) {
             isFlooded = true;
             nextReleaseNanos = nowNanos;
         } else if (!isFlooded && ratio > floodRatio * errorFactor) {
@@ -88,5 +100,6 @@ final class FloodDetector {
         sampleCount = 0;
         demandedCost = 0;
         startedCost = 0;
+        otherQueuesCost = 0;
     }
 }

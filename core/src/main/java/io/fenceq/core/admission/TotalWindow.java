@@ -15,9 +15,16 @@ final class TotalWindow {
 
     private static final int MAX_SIZE_PER_MIN_SIZE = 16;
 
+    /** Both round trips of an enqueue can wait for a stall, and the window must still grow at that latency. */
+    private static final double STALL_FACTOR = 4;
+
+    private static final long STALL_AVERAGING_NANOS = 500 * MILLISECOND;
+    private static final double MAX_STALL_WEIGHT = 0.5;
+
     private final double minSize;
     private final double maxSize;
     private double baseNanos;
+    private double meanStallNanos;
     private double costPerNano;
     private double size;
 
@@ -32,7 +39,25 @@ final class TotalWindow {
     }
 
     long getTargetNanos() {
-        return (long) (BASE_FACTOR * baseNanos) + QUEUEING_NANOS;
+        return (long) (BASE_FACTOR * baseNanos + getStallDelayNanos()) + QUEUEING_NANOS;
+    }
+
+    /** Returns the latency that recurring stalls add to the base, which is mostly measured between them. */
+    double getStallDelayNanos() {
+        return STALL_FACTOR * meanStallNanos;
+    }
+
+    /** Call it for every sample. In a stall, no work finishes for longer than the base plus QUEUEING_NANOS. */
+    void measureStall(Sample sample, long nowNanos) {
+        // With more in progress, the gaps between batches would raise the target, and that would lengthen the gaps.
+        if (sample.peakCost > size / STALL_FACTOR) return;
+        double elapsedNanos = (double) (nowNanos - sample.startNanos);
+        double gapNanos = Math.min(elapsedNanos, 2 * sample.getMeanNanos());
+        boolean isStall = gapNanos > baseNanos + QUEUEING_NANOS;
+        // A single outage counts like a short stall.
+        double stallNanos = isStall ? Math.min(gapNanos, (double) getTargetNanos()) : 0;
+        meanStallNanos +=
+                Math.min(MAX_STALL_WEIGHT, elapsedNanos / STALL_AVERAGING_NANOS) * (stallNanos - meanStallNanos);
     }
 
     double getBaseLatencyNanos() {

@@ -89,6 +89,7 @@ public final class WorkScheduler {
                     && windows.hasCapacity()
                     && !enqueue.hasLargeTasks()
                     && !request.getIsOverGatewayShare()) {
+                floodDetector.recordStart(enqueue.cost, /* isMeasured= */ false, nowNanos);
                 startEnqueue(enqueue, false);
                 return;
             }
@@ -216,7 +217,7 @@ public final class WorkScheduler {
         refuseExpiredEnqueues(flow);
         if (flow.isEmpty()) return 0;
         Enqueue enqueue = removeFirstEnqueue(flow);
-        if (isMeasured(flow)) floodDetector.recordStart(enqueue.cost);
+        if (!windows.isWithholdingAll()) floodDetector.recordStart(enqueue.cost, isMeasured(flow), context.getNanos());
         startEnqueue(enqueue, flow.isBulk());
         return enqueue.cost;
     }

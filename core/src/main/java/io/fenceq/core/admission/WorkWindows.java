@@ -43,6 +43,8 @@ final class WorkWindows {
 
     boolean hasBulkCapacity() {
         if (runningBulkCost > 0 && hasRegularWork && runningCost >= MAX_BULK_SHARE * total.getSize()) return false;
+        // With a tighter limit than that of regular work, a load that fitted could stay refused.
+        if (bulk.isCatchingUp) return true;
         double size = bulk.getSize();
         if (probe.isWithholdingBulk())
             size = Math.max(size / PROBE_DIVISOR, MIN_PROBE_COST - (runningCost - runningBulkCost));
@@ -111,6 +113,7 @@ final class WorkWindows {
         if (sample.regularCount > 0) lastRegularNanos = nowNanos;
         hasRegularWork = runningCost > runningBulkCost || nowNanos - lastRegularNanos < REGULAR_WORK_NANOS;
         boolean isFull = sample.peakCost >= MAX_BULK_SHARE * total.getSize();
+        total.measureStall(sample, nowNanos);
         if (probe.isRunning()) {
             boolean isBulkProbe = probe.isWithholdingBulk();
             Sample result = probe.pollResult(hasRegularWork, isBulkProbe && bulk.isYielding());
@@ -121,7 +124,7 @@ final class WorkWindows {
             }
         } else {
             total.updateSize(sample, nowNanos, hasRegularWork);
-            bulk.updateSize(sample, nowNanos, hasRegularWork, isFull, total.getBaseLatencyNanos());
+            bulk.updateSize(sample, nowNanos, hasRegularWork, isFull, total);
             // A probe would take throughput from queues that are catching up.
             boolean isBulkLimiting =
                     hasWaitingWork && !isFull && !bulk.isCatchingUp && sample.peakBulkCost >= bulk.getSize() / 2;

@@ -115,8 +115,8 @@ class NodeFaultTest {
             waitForProgress();
             run.stopLoad();
             RunResult result = run.finishRun();
-            String summary = ReportSummary.formatResult(result, result.getFailures());
-            assertEquals(List.of(), result.getFailures(), summary);
+            String summary = ReportSummary.formatResult(result, result.getCorrectnessFailures());
+            assertEquals(List.of(), result.getCorrectnessFailures(), summary);
             assertEquals(0, result.getCount(Counter.FAILED_ENQUEUE), summary);
             assertEquals(0, result.getCount(Counter.LATER_ATTEMPT), summary);
         }

@@ -198,7 +198,7 @@ public final class BenchCommand implements Callable<Integer> {
                     p99Millis));
             search.recordOutcome(hasPassed);
             // A backlog would disturb the next run.
-            boolean mustStop = !result.getFailures().isEmpty();
+            boolean mustStop = !result.getCorrectnessFailures().isEmpty();
             if (reported == null || hasPassed || result.getViolationCount() > 0) {
                 reported = result;
             }

@@ -55,6 +55,15 @@ final class FaultInjector {
     }
 
     void injectFault(Fault fault) throws IOException, InterruptedException {
+        run.recordFaultStart();
+        try {
+            applyFault(fault);
+        } finally {
+            run.recordFaultEnd();
+        }
+    }
+
+    private void applyFault(Fault fault) throws IOException, InterruptedException {
         var random = new SplittableRandom(fault.seed());
         String broker = brokers.get(random.nextInt(brokers.size()));
         String store = stores.get(random.nextInt(stores.size()));

@@ -82,6 +82,7 @@ public final class LoadRun implements AutoCloseable {
     private final Workers workers;
     private long measuredStartNanos;
     private long endNanos;
+    private int activeFaultCount;
     private int printedViolationCount;
 
     private LoadRun(Workload workload, RunOptions options) {
@@ -208,7 +209,7 @@ public final class LoadRun implements AutoCloseable {
 
     private synchronized void collectSecond() {
         int second = timeline.size() + 1;
-        TimelineSecond values = statistics.collectSecond(second, List.copyOf(pendingEvents));
+        TimelineSecond values = statistics.collectSecond(second, activeFaultCount > 0, List.copyOf(pendingEvents));
         pendingEvents.clear();
         timeline.add(values);
         String phase = second <= workload.warmupSeconds()
@@ -235,6 +236,15 @@ public final class LoadRun implements AutoCloseable {
     public synchronized void recordEvent(String event) {
         pendingEvents.add(event);
         options.progress().accept("       * " + event);
+    }
+
+    /** The time until the matching {@link #recordFaultEnd} does not count toward a stall. Faults may overlap. */
+    public synchronized void recordFaultStart() {
+        activeFaultCount++;
+    }
+
+    public synchronized void recordFaultEnd() {
+        activeFaultCount--;
     }
 
     /** Ends a random {@code fraction} of the workers, gracefully or as if they crashed, and starts new ones. */

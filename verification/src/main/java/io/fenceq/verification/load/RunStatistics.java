@@ -120,7 +120,7 @@ final class RunStatistics implements DispatchListener {
     }
 
     /** Returns what happened since the previous call. */
-    synchronized TimelineSecond collectSecond(int second, List<String> events) {
+    synchronized TimelineSecond collectSecond(int second, boolean hasFault, List<String> events) {
         Percentiles dispatch = getSeries(Latency.DISPATCH).collectInterval();
         var unused = getSeries(Latency.COMPLETION).collectInterval();
         return new TimelineSecond(
@@ -133,6 +133,7 @@ final class RunStatistics implements DispatchListener {
                 dispatch.max(),
                 getSeries(Latency.ENQUEUE).collectInterval().p99(),
                 getSeries(Latency.SEND_LAG).collectInterval().max(),
+                hasFault,
                 events);
     }
 

@@ -38,6 +38,11 @@ public record RunResult(
 
     private static final double MIN_COMPLETED_FRACTION = 0.98;
 
+    /** In a stalled second, tasks are unfinished, and at most this fraction of the sent number is completed. */
+    private static final double MAX_STALLED_FRACTION = 0.1;
+
+    private static final int MAX_RECOVERY_SECONDS = 30;
+
     public long getCount(Counter counter) {
         return counts.getOrDefault(counter, 0L);
     }
@@ -61,9 +66,7 @@ public record RunResult(
     /** True if nearly all offered load was completed. Waiting for a predecessor is not part of the dispatch latency. */
     public boolean hasKeptUp() {
         long offeredCount = getHistogram(Latency.SEND_LAG).getTotalCount();
-        return getFailures().isEmpty()
-                && getCount(Counter.FAILED_ENQUEUE) == 0
-                && getCount(Counter.MEASURED_COMPLETED) >= MIN_COMPLETED_FRACTION * offeredCount;
+        return getFailures().isEmpty() && getCount(Counter.MEASURED_COMPLETED) >= MIN_COMPLETED_FRACTION * offeredCount;
     }
 
     double getStealCores() {
@@ -88,6 +91,38 @@ public record RunResult(
 
     /** Returns the reasons why the run failed; none if it passed. */
     public List<String> getFailures() {
+        List<String> failures = new ArrayList<>(getCorrectnessFailures());
+        if (getCount(Counter.FAILED_ENQUEUE) > 0) {
+            failures.add(getCount(Counter.FAILED_ENQUEUE) + " of " + getCount(Counter.SENT) + " enqueues failed");
+        }
+        long stallSeconds = countLongestStallSeconds();
+        // The tasks of a crashed worker wait for their leases.
+        long maxStallSeconds = MAX_RECOVERY_SECONDS + workload.queues().leaseMillis() / 1000;
+        if (stallSeconds > maxStallSeconds) {
+            failures.add("completions stalled for " + stallSeconds + " s without an injected fault; the limit is "
+                    + maxStallSeconds + " s");
+        }
+        return failures;
+    }
+
+    /** Stalled seconds with a fault neither count nor end a stall, so frequent faults cannot hide one. */
+    private long countLongestStallSeconds() {
+        long unfinishedCount = 0;
+        long stallSeconds = 0;
+        long longestSeconds = 0;
+        for (TimelineSecond second : timeline) {
+            unfinishedCount += second.sentCount() - second.failedEnqueueCount() - second.completedCount();
+            if (unfinishedCount <= 0 || second.completedCount() > MAX_STALLED_FRACTION * (double) second.sentCount()) {
+                stallSeconds = 0;
+            } else if (!second.hasFault()) {
+                longestSeconds = Math.max(longestSeconds, ++stallSeconds);
+            }
+        }
+        return longestSeconds;
+    }
+
+    /** Returns the failures other than failed enqueues and stalls, which a load above the capacity causes too. */
+    public List<String> getCorrectnessFailures() {
         List<String> failures = new ArrayList<>();
         if (getViolationCount() > 0) {
             failures.add(getViolationCount() + " violations of the guarantees: " + new TreeMap<>(violationCounts));

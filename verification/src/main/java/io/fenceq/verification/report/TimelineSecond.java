@@ -14,6 +14,7 @@ public record TimelineSecond(
         double dispatchMaxMillis,
         double enqueueP99Millis,
         double sendLagMaxMillis,
+        boolean hasFault,
         List<String> events) {
     /** Adds the counts. Each percentile becomes the higher of the two, which is an upper bound. */
     TimelineSecond mergeWith(TimelineSecond other) {
@@ -27,6 +28,7 @@ public record TimelineSecond(
                 Math.max(dispatchMaxMillis, other.dispatchMaxMillis),
                 Math.max(enqueueP99Millis, other.enqueueP99Millis),
                 Math.max(sendLagMaxMillis, other.sendLagMaxMillis),
+                hasFault || other.hasFault,
                 Stream.concat(events.stream(), other.events.stream()).toList());
     }
 }

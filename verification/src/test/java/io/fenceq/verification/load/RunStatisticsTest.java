@@ -21,8 +21,8 @@ class RunStatisticsTest {
                 statistics.onFirstHandOut(task, 0, index < 100 ? 900_000_000 : 2_000_000, index % 2 == 0);
             }
         }
-        assertEquals(200, statistics.collectSecond(1, List.of()).sentCount());
-        assertEquals(0, statistics.collectSecond(2, List.of()).sentCount());
+        assertEquals(200, statistics.collectSecond(1, false, List.of()).sentCount());
+        assertEquals(0, statistics.collectSecond(2, false, List.of()).sentCount());
 
         Percentiles dispatch = Percentiles.of(statistics.getHistograms().get(Latency.DISPATCH));
         assertEquals(2, dispatch.p50());

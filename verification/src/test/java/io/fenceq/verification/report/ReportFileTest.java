@@ -45,7 +45,7 @@ class ReportFileTest {
                 null,
                 1.0,
                 null,
-                List.of(new TimelineSecond(1, taskCount, taskCount, 0, 1, 1, 1, 1, 1, List.of())));
+                List.of(new TimelineSecond(1, taskCount, taskCount, 0, 1, 1, 1, 1, 1, false, List.of())));
     }
 
     private RunResult writeAndRead(RunResult result) throws IOException {

@@ -49,6 +49,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class LoadModel implements Clock {
     private static final long STEP_NANOS = MILLISECOND / 2;
+    private static final long CHECKPOINT_NANOS = 2 * SECOND;
 
     private static final int SHARD_COUNT = 8;
     private static final int SLOT_COUNT = 2_000;
@@ -69,6 +70,7 @@ final class LoadModel implements Clock {
     private final SplittableRandom random;
     private final List<Load> loads = new ArrayList<>();
     private final long[] lastSequenceByShard = new long[SHARD_COUNT];
+    private final Map<ByteString, Long> lastWriteNanosByKey = new HashMap<>();
     private final BrokerCore core;
     private final Gateway gateway;
     private long nowNanos;
@@ -78,6 +80,7 @@ final class LoadModel implements Clock {
     private long jitterNanos;
     private long storeBusyUntilNanos;
     private long lastReplyNanos;
+    private int checkpointedRowCost;
     private long replyStallNanos;
     private long replyPeriodNanos = SECOND;
 
@@ -151,6 +154,11 @@ final class LoadModel implements Clock {
         replyPeriodNanos = periodMillis * MILLISECOND;
     }
 
+    /** As on PostgreSQL, a write of a task row that a checkpoint has seen costs {@code rowCount} further rows. */
+    void setCheckpointedRowCost(int rowCount) {
+        checkpointedRowCost = rowCount;
+    }
+
     /** Creates queues that share a load, which starts at a rate of 0 and without a worker. */
     Load addLoad(String name, int queueCount) {
         for (int index = 0; index < queueCount; index++) {
@@ -208,6 +216,11 @@ final class LoadModel implements Clock {
                 public void put(byte[] key, byte[] value, long expiresAtMillis) {
                     long nanos = rowNanos * ((key[0] == RowKeys.TASK ? 1 : 0) + (value.length >> 10));
                     storeBusyUntilNanos += isResent ? nanos / 2 : nanos;
+                    if (checkpointedRowCost > 0 && key[0] == RowKeys.TASK) {
+                        Long lastNanos = lastWriteNanosByKey.put(ByteString.copyFrom(key), nowNanos);
+                        if (lastNanos != null && lastNanos / CHECKPOINT_NANOS != nowNanos / CHECKPOINT_NANOS)
+                            storeBusyUntilNanos += checkpointedRowCost * rowNanos;
+                    }
                 }
 
                 @Override
@@ -309,7 +322,6 @@ final class LoadModel implements Clock {
         }
 
         private void resetMeasurements() {
-            acceptedCount = 0;
             refusedCount = 0;
             handOutCount = 0;
             dispatchNanos.clear();

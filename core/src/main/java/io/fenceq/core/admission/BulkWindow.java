@@ -132,11 +132,11 @@ final class BulkWindow {
 
     private double computeTargetNanos(boolean hasRegularWork, TotalWindow total) {
         double minNanos = Math.max(BASE_FACTOR * baseNanos, MIN_TARGET_NANOS);
-        double maxNanos =
-                Math.max(minNanos, 2 * total.getBaseLatencyNanos() + total.getStallDelayNanos() + BATCHING_NANOS);
+        double maxNanos = Math.max(minNanos, 2 * total.getBaseLatencyNanos() + BATCHING_NANOS);
         double majority = Math.max(1, bulkEnqueueCount / (BULK_MAJORITY * Math.max(1, regularCount)));
         double targetNanos = majority * majority * minNanos;
         isYielding = hasRegularWork && !isCatchingUp && targetNanos <= maxNanos;
-        return isYielding ? targetNanos : maxNanos;
+        // Stalls delay regular work whatever the size is.
+        return (isYielding ? targetNanos : maxNanos) + total.getStallDelayNanos();
     }
 }

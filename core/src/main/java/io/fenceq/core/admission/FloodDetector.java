@@ -20,7 +20,10 @@ final class FloodDetector {
     private static final double RELEASE_RATIO = 2;
 
     /** Producers that create tasks only as fast as they are accepted always seem to fit, so RELEASE_RATIO applies once per interval. */
-    private static final long RELEASE_INTERVAL_NANOS = 60 * SECOND;
+    private static final long MAX_RELEASE_INTERVAL_NANOS = 60 * SECOND;
+
+    /** The interval doubles from this, because a release can also fail while the capacity or the total window still grows. */
+    private static final long MIN_RELEASE_INTERVAL_NANOS = SECOND;
 
     // A measurement can be conclusive once it has both minimums. Otherwise, it ends at MAX_PERIOD_NANOS.
     private static final int MIN_SAMPLE_COUNT = 32;
@@ -30,6 +33,7 @@ final class FloodDetector {
     private final PeakThroughput peakThroughput = new PeakThroughput();
     private boolean isFlooded;
     private long nextReleaseNanos;
+    private long releaseIntervalNanos = MIN_RELEASE_INTERVAL_NANOS;
 
     // The current measurement.
     private long periodStartNanos;
@@ -62,6 +66,7 @@ final class FloodDetector {
         if (!hasRefusals && !hasLongWait) {
             isFlooded = false;
             nextReleaseNanos = nowNanos;
+            releaseIntervalNanos = MIN_RELEASE_INTERVAL_NANOS;
         } else if (hasEnded || (periodNanos >= MIN_PERIOD_NANOS && sampleCount >= MIN_SAMPLE_COUNT)) {
             hasEnded |= applyMeasurement(nowNanos, hasRefusals ? RATIO_WITH_REFUSALS : RATIO_WITHOUT_REFUSALS);
         }
@@ -87,7 +92,8 @@ final class FloodDetector {
             isFlooded = true;
         } else if (isFlooded && ratio * errorFactor < releaseRatio) {
             isFlooded = false;
-            nextReleaseNanos = nowNanos + RELEASE_INTERVAL_NANOS;
+            nextReleaseNanos = nowNanos + releaseIntervalNanos;
+            releaseIntervalNanos = Math.min(2 * releaseIntervalNanos, MAX_RELEASE_INTERVAL_NANOS);
         } else {
             return false;
         }

@@ -18,8 +18,9 @@ final class TotalWindow {
     /** Both round trips of an enqueue can wait for a stall, and the window must still grow at that latency. */
     private static final double STALL_FACTOR = 4;
 
-    private static final long STALL_AVERAGING_NANOS = 500 * MILLISECOND;
-    private static final double MAX_STALL_WEIGHT = 0.5;
+    private static final long STALL_AVERAGING_NANOS = 2_000 * MILLISECOND;
+    private static final double MAX_STALL_WEIGHT = 0.1;
+    private static final double UNCERTAIN_STALL_DECAY = 0.1;
 
     private final double minSize;
     private final double maxSize;
@@ -44,20 +45,25 @@ final class TotalWindow {
 
     /** Returns the latency that recurring stalls add to the base, which is mostly measured between them. */
     double getStallDelayNanos() {
-        return STALL_FACTOR * meanStallNanos;
+        // QUEUEING_NANOS already covers rare or short stalls.
+        return Math.max(0, STALL_FACTOR * meanStallNanos - QUEUEING_NANOS);
     }
 
     /** Call it for every sample. In a stall, no work finishes for longer than the base plus QUEUEING_NANOS. */
-    void measureStall(Sample sample, long nowNanos) {
-        // With more in progress, the gaps between batches would raise the target, and that would lengthen the gaps.
-        if (sample.peakCost > size / STALL_FACTOR) return;
+    void measureStall(Sample sample, long nowNanos, boolean hasWaitingWork) {
         double elapsedNanos = (double) (nowNanos - sample.startNanos);
         double gapNanos = Math.min(elapsedNanos, 2 * sample.getMeanNanos());
-        boolean isStall = gapNanos > baseNanos + QUEUEING_NANOS;
-        // A single outage counts like a short stall.
-        double stallNanos = isStall ? Math.min(gapNanos, (double) getTargetNanos()) : 0;
-        meanStallNanos +=
-                Math.min(MAX_STALL_WEIGHT, elapsedNanos / STALL_AVERAGING_NANOS) * (stallNanos - meanStallNanos);
+        double weight = Math.min(MAX_STALL_WEIGHT, elapsedNanos / STALL_AVERAGING_NANOS);
+        if (gapNanos <= baseNanos + QUEUEING_NANOS) {
+            meanStallNanos -= weight * meanStallNanos;
+        } else if (hasWaitingWork && sample.peakCost > size / STALL_FACTOR) {
+            // The gap may lie between large batches, which a higher target would enlarge further.
+            meanStallNanos -= UNCERTAIN_STALL_DECAY * weight * meanStallNanos;
+        } else {
+            // A single outage counts like a short stall.
+            meanStallNanos +=
+                    weight * (Math.min(gapNanos, 2 * QUEUEING_NANOS + STALL_FACTOR * meanStallNanos) - meanStallNanos);
+        }
     }
 
     double getBaseLatencyNanos() {

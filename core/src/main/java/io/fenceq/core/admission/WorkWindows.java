@@ -113,7 +113,7 @@ final class WorkWindows {
         if (sample.regularCount > 0) lastRegularNanos = nowNanos;
         hasRegularWork = runningCost > runningBulkCost || nowNanos - lastRegularNanos < REGULAR_WORK_NANOS;
         boolean isFull = sample.peakCost >= MAX_BULK_SHARE * total.getSize();
-        total.measureStall(sample, nowNanos);
+        total.measureStall(sample, nowNanos, hasWaitingWork);
         if (probe.isRunning()) {
             boolean isBulkProbe = probe.isWithholdingBulk();
             Sample result = probe.pollResult(hasRegularWork, isBulkProbe && bulk.isYielding());

@@ -252,6 +252,9 @@ final class LoadModel implements Clock {
         /** If positive, an enqueue is repeated after this long without an answer, and 100 ms after a refusal. */
         int timeoutMillis;
 
+        /** The time that each try with a timeout takes from the store, as if the two shared saturated CPUs. */
+        long tryNanos;
+
         /** Whether the worker fails every attempt, with a retry delay of 50 ms. */
         boolean isFailing;
 
@@ -342,6 +345,7 @@ final class LoadModel implements Clock {
 
         private void enqueueUntilAccepted(Request request) {
             startNanosByTaskKey.putIfAbsent(request.getEnqueueTask().getTaskKey(), nowNanos);
+            if (tryNanos > 0) storeBusyUntilNanos = Math.max(storeBusyUntilNanos, nowNanos) + tryNanos;
             var isEnded = new AtomicBoolean();
             gateway.submit(Principal.ANONYMOUS, request, response -> {
                 if (isEnded.getAndSet(true)) return;

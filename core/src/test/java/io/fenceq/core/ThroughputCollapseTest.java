@@ -1,12 +1,13 @@
 package io.fenceq.core;
 
 import static io.fenceq.store.testing.KnownIssue.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.LoadModel.Load;
 import org.junit.jupiter.api.Test;
 
-/** Known issues in which a load of 60% of the modelled store's capacity loses most of its throughput. */
+/** Loads within the modelled store's capacity, which must keep their throughput after a disturbance. */
 class ThroughputCollapseTest {
     private static final String LOW_THROUGHPUT = "less than half of the load was handed out";
 
@@ -40,6 +41,50 @@ class ThroughputCollapseTest {
         load.startWorker();
 
         expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 16));
+    }
+
+    @Test
+    void recoversWhenCallersRetryWithoutLimitOnAStoreWithRecurringStalls() {
+        var model = new LoadModel(5_000, 1);
+        Load load = model.addLoad("load", 12).startWorker(4_000);
+        model.stallRepliesPeriodically(200, 250);
+        load.tasksPerSecond = 1_500;
+        int handOutCount = runOutageWithUnlimitedRetries(model, load);
+
+        checkThroughput(model, load, 2);
+        assertEquals(0, load.refusedCount);
+        checkDeliveries(model, load, handOutCount + load.handOutCount);
+    }
+
+    /** A try costs 2% as much as a task, also if it is refused. */
+    @Test
+    void recoversWhenCallersRetryWithoutLimitOnSaturatedCpus() {
+        var model = new LoadModel(1_000, 1);
+        Load load = model.addLoad("load", 12).startWorker(4_000);
+        load.tryNanos = 20_000;
+        load.tasksPerSecond = 800;
+        int handOutCount = runOutageWithUnlimitedRetries(model, load);
+
+        expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 2));
+        checkDeliveries(model, load, handOutCount + load.handOutCount);
+    }
+
+    /** Runs until 12 s after the outage, and returns the number of hand-outs. */
+    private static int runOutageWithUnlimitedRetries(LoadModel model, Load load) {
+        load.timeoutMillis = 500;
+        load.expectsOutage = true;
+        checkThroughput(model, load, 6);
+        int handOutCount = load.handOutCount;
+        model.stallStoreMillis(4_000);
+        model.runSeconds(16);
+        return handOutCount + load.handOutCount;
+    }
+
+    private static void checkDeliveries(LoadModel model, Load load, int earlierHandOutCount) {
+        load.tasksPerSecond = 0;
+        load.tryNanos = 0;
+        model.runSeconds(90);
+        assertEquals(load.acceptedCount, earlierHandOutCount + load.handOutCount);
     }
 
     private static void checkThroughput(LoadModel model, Load load, int seconds) {

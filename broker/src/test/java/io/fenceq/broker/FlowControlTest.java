@@ -7,14 +7,25 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.broker.grpc.StreamApi;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.store.memory.InMemoryCluster;
+import io.fenceq.store.testing.KnownIssue;
 import io.grpc.CallOptions;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
@@ -101,6 +112,57 @@ class FlowControlTest {
                     ErrorCode.OVERLOADED,
                     new TestStream(channel).startReading().waitForProblem().getCode());
         }
+    }
+
+    /** The broker reads the whole burst in one event loop iteration, so its gateway still holds each cancelled stream. */
+    @Test
+    void countsCancelledStreamsUntilTheGatewayDropsThem() throws Exception {
+        int lastStreamId = 1 + 2 * (int) (SMALL_BUDGET_BYTES / (4 << 10));
+        try (TestBroker broker = startWithSmallBudget();
+                var socket = new Socket()) {
+            socket.connect(broker.getSocketAddress());
+            socket.setSoTimeout((int) TestBroker.TIMEOUT.toMillis());
+            socket.getOutputStream().write(encodeStreamBurst(lastStreamId));
+            ByteBuf header;
+            do {
+                header = Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
+                socket.getInputStream().skipNBytes(header.getUnsignedMedium(0));
+            } while (header.getInt(5) != lastStreamId);
+
+            boolean isRefused = new Http2Flags(header.getUnsignedByte(4)).endOfStream();
+            KnownIssue.expectFailure(
+                    "the last stream was accepted", () -> assertTrue(isRefused, "the last stream was accepted"));
+            waitUntil(() -> broker.readMetric("fenceq_client_streams") <= 1);
+            new TestStream(broker.openChannel()).startReading().waitForFrame(frame -> frame.hasBroker());
+        }
+    }
+
+    /** Returns an HTTP/2 connection's input that opens streams up to {@code lastStreamId}, and cancels all but the last. */
+    private static byte[] encodeStreamBurst(int lastStreamId) throws Exception {
+        var headers = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .path(StreamApi.PATH)
+                .add("content-type", "application/grpc");
+        var encoder = new DefaultHttp2HeadersEncoder();
+        ByteBuf output = Unpooled.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
+        Http2CodecUtil.writeFrameHeader(output, 0, Http2FrameTypes.SETTINGS, new Http2Flags(), 0);
+        for (int streamId = 1; streamId <= lastStreamId; streamId += 2) {
+            ByteBuf block = Unpooled.buffer();
+            encoder.encodeHeaders(streamId, headers, block);
+            Http2CodecUtil.writeFrameHeader(
+                    output,
+                    block.readableBytes(),
+                    Http2FrameTypes.HEADERS,
+                    new Http2Flags().endOfHeaders(true),
+                    streamId);
+            output.writeBytes(block);
+            if (streamId == lastStreamId) break;
+            Http2CodecUtil.writeFrameHeader(
+                    output, Integer.BYTES, Http2FrameTypes.RST_STREAM, new Http2Flags(), streamId);
+            output.writeInt((int) Http2Error.CANCEL.code());
+        }
+        return ByteBufUtil.getBytes(output);
     }
 
     private static TestBroker startWithSmallBudget() throws Exception {

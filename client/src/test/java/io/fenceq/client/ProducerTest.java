@@ -22,6 +22,7 @@ import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -236,6 +237,32 @@ class ProducerTest {
         enqueue("q", "charge", "k");
         enqueue("q", "refund", "k");
         takeEnqueue("charge", "refund");
+    }
+
+    @Test
+    void keepsOrderOfReplayThatStartsBeforeConnectionToRestoredCluster() {
+        failRefundAndDisconnect();
+        enqueue("q", "charge", "k");
+        enqueue("q", "refund", "k");
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(2));
+
+        KnownIssue.expectFailure(
+                "refund was sent before charge",
+                () -> assertTrue(
+                        getStream().takeRequests().stream()
+                                .noneMatch(request -> listTaskKeys(request).indexOf("refund") == 0),
+                        "refund was sent before charge"));
+    }
+
+    /** The cluster with ID 1 confirms "charge" and refuses "refund". */
+    private void failRefundAndDisconnect() {
+        environment.areNewStreamsSilent = true;
+        enqueue("q", "charge", "k");
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
+        getStream().accept(takeEnqueue("charge"));
+        enqueue("q", "refund", "k");
+        getStream().refuse(takeEnqueue("refund"), ErrorCode.PERMISSION_DENIED);
+        getStream().disconnect();
     }
 
     @Test
@@ -648,13 +675,15 @@ class ProducerTest {
     /** Checks that exactly one request was sent, with {@code expectedTaskKeys}. */
     private Request takeEnqueue(String... expectedTaskKeys) {
         Request request = getStream().takeRequest();
+        assertEquals(List.of(expectedTaskKeys), listTaskKeys(request));
+        return request;
+    }
+
+    private static List<String> listTaskKeys(Request request) {
         List<EnqueueTaskRequest> tasks = request.hasEnqueueTask()
                 ? List.of(request.getEnqueueTask())
                 : request.getEnqueueTasks().getTasksList();
-        assertEquals(
-                List.of(expectedTaskKeys),
-                tasks.stream().map(EnqueueTaskRequest::getTaskKey).toList());
-        return request;
+        return tasks.stream().map(EnqueueTaskRequest::getTaskKey).toList();
     }
 
     private void acceptLookups(int expectedCount) {

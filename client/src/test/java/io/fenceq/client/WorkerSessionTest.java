@@ -16,6 +16,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
+import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -358,6 +359,36 @@ class WorkerSessionTest {
 
         assertTrue(release.hasReleaseTask());
         assertTrue(session.whenTerminated().isDone());
+    }
+
+    @Test
+    void shutdownAwaitsNoticesOfSlowTakeover() {
+        getStream().disconnect();
+        session.shutdown();
+        environment.advance(500);
+        getStream().deliver(ServerFrame.newBuilder().setUnsubscribed(true));
+        environment.advance(10_000);
+
+        KnownIssue.expectFailure("the stream closed before the notice", () -> {
+            assertFalse(getStream().isClosed, "the stream closed before the notice");
+            sendNotice(1);
+            assertTrue(getStream().takeRequest().hasReleaseTask());
+        });
+    }
+
+    @Test
+    void claimsNoLostHandOutBeyondItsSlotsAfterResuming() {
+        getStream().disconnect();
+        environment.advance(500);
+        if (getStream().countCredits() > 0) push(2);
+        sendNotice(1);
+        long claimCount = getStream().takeRequests().stream()
+                .filter(Request::hasExtendLease)
+                .count();
+
+        KnownIssue.expectFailure(
+                "held task count ==> expected: <1> but was: <2>",
+                () -> assertEquals(1, calls.size() + claimCount, "held task count"));
     }
 
     @Test

@@ -26,6 +26,7 @@ import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Member;
+import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
@@ -86,6 +87,10 @@ final class SingleBroker implements Clock {
     private boolean areWritesFailing;
     private boolean holdsNextScan;
     private Runnable heldScan = () -> {};
+    private final List<Member> peerMembers = new ArrayList<>();
+    private PeerConnector peerConnector = (member, listener) -> {
+        throw new AssertionError("a single broker connected to " + member);
+    };
     private long nowNanos;
     private long wallOffsetMillis;
 
@@ -173,6 +178,12 @@ final class SingleBroker implements Clock {
         storeCallbacks.add(heldScan);
     }
 
+    /** Adds {@code member} to the view of each further heartbeat. {@code connector} creates the links to it. */
+    void addPeer(Member member, PeerConnector connector) {
+        peerMembers.add(member);
+        peerConnector = connector;
+    }
+
     /** Replaces the broker as a crash would. */
     void restart() {
         store.close();
@@ -204,6 +215,12 @@ final class SingleBroker implements Clock {
                 .filter(isRestored)
                 .forEach(shard ->
                         writes.addAll(DataLossMarker.createOperations(shard, state.getLease(shard), epoch, epoch)));
+        restartWithWrites(writes);
+    }
+
+    /** Restarts on a new store that has applied only {@code storedWrites}. */
+    void restartWithWrites(List<WriteOperation> storedWrites) {
+        writes = new ArrayList<>(storedWrites);
         cluster = new InMemoryCluster(SHARD_COUNT);
         cluster.connect(callback -> {}).write(0, writes, results -> {});
         start();
@@ -323,6 +340,14 @@ final class SingleBroker implements Clock {
         Store connection = cluster.connect(storeCallbacks::add);
         store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
             if (method.getName().equals("isSpaceLow")) return isSpaceLow;
+            if (method.getName().equals("sendHeartbeat") && !peerMembers.isEmpty()) {
+                @SuppressWarnings("unchecked")
+                var callback = (Consumer<MembershipView>) arguments[1];
+                arguments[1] = (Consumer<MembershipView>) view -> callback.accept(new MembershipView(
+                        view.version() + peerMembers.size(),
+                        Stream.concat(view.members().stream(), peerMembers.stream())
+                                .toList()));
+            }
             boolean isRead = method.getName().equals("read");
             if (isRead ? areReadsFailing : method.getName().equals("write") && areWritesFailing) {
                 @SuppressWarnings("unchecked")
@@ -350,9 +375,7 @@ final class SingleBroker implements Clock {
                 BrokerLocation.UNKNOWN,
                 options,
                 List.of(new OwnerEnvironment(handOffs::add, this, random, store)));
-        PeerConnector peers = (member, listener) -> {
-            throw new AssertionError("a single broker connected to " + member);
-        };
+        PeerConnector peers = (member, listener) -> peerConnector.connect(member, listener);
         gateways = core.createGateways(
                 Collections.nCopies(gatewayCount, new GatewayThread(handOffs::add, this, peers, random, outputBudget)),
                 (caller, request, response) -> {});

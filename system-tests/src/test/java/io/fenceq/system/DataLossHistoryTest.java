@@ -2,13 +2,18 @@ package io.fenceq.system;
 
 import static io.fenceq.system.CommandOutcome.runCommand;
 import static io.fenceq.system.ReplicaSetCluster.joinAddresses;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
+import io.fenceq.client.TaskRequest;
+import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.system.ReplicaSetCluster.Replica;
 import io.fenceq.verification.dataloss.DataLoss;
 import io.fenceq.verification.dataloss.DataLossRun;
@@ -17,6 +22,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +62,7 @@ class DataLossHistoryTest {
     void losesOnlyWhatEachLossIsAllowedToLose() throws Exception {
         for (int setIndex = 0; setIndex < ReplicaSetCluster.SET_COUNT; setIndex++) {
             run.runSteps(STEP_COUNT);
-            run.continueAfterLoss(loseMajority(setIndex));
+            run.continueAfterLoss(loseMajority(setIndex, () -> run.runSteps(STEP_COUNT)));
             run.runSteps(STEP_COUNT);
             run.continueAfterLoss(returnToOutdatedCopies(setIndex));
         }
@@ -66,7 +72,42 @@ class DataLossHistoryTest {
         assertTrue(run.countUndoneRequests() > 0);
     }
 
-    private DataLoss loseMajority(int setIndex) throws Exception {
+    /** A recovery keeps the cluster ID, so the client cannot tell the replay of "charge" from a new task. */
+    @Test
+    void commitsNoFailedEnqueueAheadOfReplayAfterRecovery() throws Exception {
+        client.createQueue(CreateQueueRequest.newBuilder()
+                .setQueue("q")
+                .setOrderingGroup("q")
+                .setPartitionCount(7)
+                .build());
+        List<String> orderingKeys =
+                IntStream.range(0, 32).mapToObj(Integer::toString).toList();
+        var unused = loseMajority(0, () -> {
+            for (String key : orderingKeys) {
+                assertTrue(tryEnqueue("charge", key, ""));
+                assertFalse(tryEnqueue("refund", key, "x".repeat(2 << 20)));
+            }
+        });
+
+        KnownIssue.expectFailure("refund was committed without charge", () -> {
+            for (String key : orderingKeys) {
+                boolean isChargeConfirmed = tryEnqueue("charge", key, "");
+                if (tryEnqueue("refund", key, "") && !isChargeConfirmed)
+                    assertDoesNotThrow(
+                            () -> client.getTask("q", "charge" + key, key), "refund was committed without charge");
+            }
+        });
+    }
+
+    private boolean tryEnqueue(String taskKeyPrefix, String orderingKey, String payload) {
+        return client.enqueueTaskAsync(
+                        "q",
+                        TaskRequest.of(taskKeyPrefix + orderingKey, payload).withOrderingKey(orderingKey))
+                .handle((response, failure) -> failure == null)
+                .join();
+    }
+
+    private DataLoss loseMajority(int setIndex, Runnable lostRequests) throws Exception {
         List<Replica> set = cluster.getSet(setIndex);
         String addressOption = "--address=" + joinAddresses(set);
         cluster.waitUntilCaughtUp();
@@ -74,7 +115,7 @@ class DataLossHistoryTest {
         // Every replica answers this only after it has applied all confirmed writes.
         runCommand("store", "verify", addressOption).assertSuccess("agree");
         cluster.stopNodes(set.subList(0, 1));
-        run.runSteps(STEP_COUNT);
+        lostRequests.run();
 
         cluster.killBroker();
         cluster.stopNodes(set);

@@ -11,6 +11,7 @@ import io.fenceq.broker.grpc.GrpcMetaServices;
 import io.fenceq.broker.http.CallerClass;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpResponses;
+import io.fenceq.store.testing.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -29,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -164,6 +166,18 @@ class Http2HandlerTest {
         assertFalse(authenticated.isEnded());
         connection.channel.close();
         for (CallerClass callerClass : CallerClass.values()) assertEquals(0, connection.getHeldBytes(callerClass));
+    }
+
+    /** The event loop reads all other ready connections before it runs the task that fires channelInactive. */
+    @Test
+    void dropsStreamsOfAbortedConnectionBeforeAnyQueuedTask() throws Exception {
+        Http2Exchange exchange = openStream(1);
+        var streams = connection.channel.pipeline().get(Http2Handler.class).connection();
+        var retainedCount = new AtomicInteger(-1);
+        connection.channel.closeFuture().addListener(closed -> retainedCount.set(streams.numActiveStreams()));
+        exchange.connection.abort();
+
+        KnownIssue.expectFailure("retained streams", () -> assertEquals(0, retainedCount.get(), "retained streams"));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.fenceq.store.postgres;
 import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
 import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promotions, recoveries and copies of a database. */
 @RequiresPostgres
@@ -106,15 +108,33 @@ class DataLossDetectorTest {
         standby.changeSetting("restore_command", "false");
         primary.kill();
         standby.promote();
-        // SIGTERM is a clean shutdown, after which the server shows nothing of its recovery.
-        ProcessHandle postmaster = standby.getProcesses().get(0);
-        postmaster.destroy();
-        postmaster.onExit().join();
+        stopStandbyCleanly();
         standby.restart();
 
         assertEquals(
                 new WriteResult.Committed(2),
                 connectClient(getUrl() + "&user=broker").write(createCommit(2, "next")));
+    }
+
+    /** After a crash, or without primary_conninfo, the server has the settings and state of an archive recovery. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration(boolean isCrash) throws Exception {
+        setSynchronousStandby("first");
+        store.close();
+        standby.changeSetting("restore_command", "false");
+        primary.kill();
+        standby.promote();
+        if (isCrash) {
+            standby.kill();
+        } else {
+            standby.changeSetting("primary_conninfo", "");
+            stopStandbyCleanly();
+        }
+        standby.restart();
+
+        KnownIssue.expectFailure(
+                "it was recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl())));
     }
 
     @Test
@@ -184,6 +204,13 @@ class DataLossDetectorTest {
     private void setSynchronousStandby(String name) throws Exception {
         primary.changeSetting("synchronous_standby_names", '"' + name + '"');
         standby.waitUntilTrue("SELECT is_synchronous AND synchronous_names = '{" + name + "}' FROM fenceq.timeline");
+    }
+
+    /** SIGTERM is a clean shutdown, after which the server shows nothing of its recovery. */
+    private void stopStandbyCleanly() throws Exception {
+        ProcessHandle postmaster = standby.getProcesses().get(0);
+        postmaster.destroy();
+        postmaster.onExit().join();
     }
 
     private void commitWithoutStandby() throws Exception {

@@ -15,6 +15,7 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
@@ -77,6 +78,22 @@ class ReplicaSetsTest {
         assertExportRefused("belong to different clusters", first, unreachable, second);
         assertInstanceOf(WriteResult.Acquired.class, acquireShard(connectClient(unreachable, first), 0, 7));
         assertEquals(7, exportFirstShard(unreachable, first).owner());
+    }
+
+    /** A broker has no state and no configured cluster ID to compare with the only answer. */
+    @Test
+    void refusesForeignClusterWhileOwnClusterIsDown() throws Exception {
+        String own = startSet(ReplicaSet.SINGLE);
+        String foreign = startSet(ReplicaSet.SINGLE);
+        acquireShard(connectClient(own), 0, 7);
+        nodes.remove(0).close();
+
+        KnownIssue.expectFailure(
+                "the client joined the foreign cluster",
+                () -> assertThrows(
+                        Exception.class,
+                        () -> acquireShard(connectClient(own, foreign), 0, 7),
+                        "the client joined the foreign cluster"));
     }
 
     @Test

@@ -249,10 +249,11 @@ export class KeySequencer {
 
   private recordCommittedTask(marker: TaskPosition): void {
     this.removeMarker(marker);
-    this.committedMarkersByTask.set(marker.taskId, {
-      contentDigest: marker.contentDigest,
-      firstCallIndex: marker.firstCallIndex,
-    });
+    this.addCommittedTask(marker.taskId, marker.contentDigest, marker.firstCallIndex);
+  }
+
+  private addCommittedTask(taskId: string, contentDigest: string | undefined, firstCallIndex: number): void {
+    this.committedMarkersByTask.set(taskId, { contentDigest, firstCallIndex });
     const [oldestTaskId] = this.committedMarkersByTask.keys();
     if (this.committedMarkersByTask.size > MAX_COMMITTED_MARKERS) this.committedMarkersByTask.delete(oldestTaskId);
   }
@@ -310,7 +311,11 @@ export class KeySequencer {
       }
       position.calls = position.calls.filter((other) => other.state !== "FINISHED");
       if (position.calls.length === 0) {
+        const { firstCallIndex } = this.committedMarkersByTask.get(position.taskId) ?? position;
         this.removePosition(position);
+        // Another failed call with this task may still be repeated.
+        if (firstCallIndex !== call.callIndex)
+          this.addCommittedTask(position.taskId, digestContent(call.task), firstCallIndex);
         removedCount++;
       } else {
         // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.

@@ -89,8 +89,11 @@ export class RequestRouter {
 
   private createConnection(onTick: () => void): BrokerConnection {
     let mustRequestHints = false;
+    // The broker measures the delay of later frames against the first one.
+    let mustSendFirstFrame = false;
     const connection: BrokerConnection = new BrokerConnection(this.settings, this.openLink, {
       onStreamReady: ({ broker, clusterId = this.clusterId }) => {
+        mustSendFirstFrame = true;
         mustRequestHints = broker !== undefined && this.settings.directRouting;
         if (this.clusterId !== undefined && this.clusterId !== clusterId) this.onClusterChanged();
         this.clusterId = clusterId;
@@ -98,7 +101,9 @@ export class RequestRouter {
       fillFrame: (frame) => {
         frame.requestsRouteHints = mustRequestHints;
         mustRequestHints &&= frame.requests.length === 0;
-        return false;
+        const isFirstFrame = mustSendFirstFrame;
+        mustSendFirstFrame = false;
+        return isFirstFrame;
       },
       onFrame: (frame) => this.recordHints(frame),
       hasOtherReadyConnection: () =>

@@ -58,7 +58,8 @@ test("keys of each length class hash as in the Java SDK's test", () => {
 });
 
 for (const [brokerNumber, expectedFrameCounts] of [
-  [2, [2, 1]],
+  // A stream that becomes ready sends its time at once, and then the enqueue.
+  [2, [2, 2]],
   [7, [3, 0]],
 ]) {
   test(`a stream to hinted broker 2 is used only if that broker answers: broker ${brokerNumber}`, async (context) => {

@@ -163,3 +163,29 @@ test("a shutdown releases the tasks whose handlers wait for a blocked event loop
   await brokers.advanceTime(500);
   assert.deepEqual([handler.mock.callCount(), stream.requests.filter((request) => request.releaseTask).length], [1, 2]);
 });
+
+test("failed batches that share a task can be repeated in their original order", async (context) => {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const producer = new Producer({ ...SETTINGS, callTimeoutMillis: 200 }, brokers.openLink);
+  const enqueueBatch = (...taskKeys) =>
+    Promise.allSettled(
+      producer.enqueueTasks(
+        "q",
+        taskKeys.map((taskKey) => ({ taskKey, orderingKey: "7", payload: "" })),
+      ),
+    );
+  const failures = [enqueueBatch("charge"), enqueueBatch("charge", "refund")];
+  const stream = await brokers.advanceTime(1_000);
+  await Promise.all(failures);
+
+  void enqueueBatch("charge");
+  await brokers.advanceTime();
+  stream.respond(stream.requests.at(-1), { enqueueTask: {} });
+  await brokers.advanceTime();
+  void enqueueBatch("charge", "refund");
+  await brokers.advanceTime();
+  assert.deepEqual(
+    stream.requests.at(-1).enqueueTasks?.tasks.map((task) => task.taskKey),
+    ["charge", "refund"],
+  );
+});

@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link TaskHandler} on a thread pool, and interrupts it when its task is cancelled. */
 final class BlockingHandlerAdapter implements AsyncTaskHandler {
+    private static final ThreadLocal<Boolean> IS_IN_HANDLER = ThreadLocal.withInitial(() -> false);
+
     private final TaskHandler handler;
     private final Executor executor;
 
     BlockingHandlerAdapter(TaskHandler handler, Executor executor) {
         this.handler = handler;
         this.executor = executor;
+    }
+
+    static boolean isInHandler() {
+        return IS_IN_HANDLER.get();
     }
 
     @Override
@@ -45,11 +51,14 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
     }
 
     private @Nullable Throwable callHandler(Task task) {
+        IS_IN_HANDLER.set(true);
         try {
             handler.handleTask(task);
             return null;
         } catch (Throwable cause) {
             return cause;
+        } finally {
+            IS_IN_HANDLER.set(false);
         }
     }
 }

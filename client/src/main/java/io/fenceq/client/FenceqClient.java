@@ -188,6 +188,10 @@ public final class FenceqClient implements AutoCloseable {
     @Override
     public void close() {
         BlockingCalls.checkMayBlock();
+        synchronized (this) {
+            // The first caller is waiting for this handler.
+            if (isClosed && BlockingHandlerAdapter.isInHandler()) return;
+        }
         // A concurrent caller, such as a shutdown hook, must not return before the first.
         synchronized (closeLock) {
             synchronized (this) {

@@ -68,7 +68,7 @@ final class KeySequencer {
 
     private final Map<PendingEnqueue.TaskId, TaskPosition> positionsByTask = new HashMap<>();
 
-    /** The tasks that a lookup has found. They outlast the suspension, until a repeat succeeds. */
+    /** The failed tasks that a lookup has found or a repeat has committed. They outlast the suspension. */
     private final Map<PendingEnqueue.TaskId, CommittedTask> committedMarkersByTask = new LinkedHashMap<>();
 
     private Set<String> changedKeys = new LinkedHashSet<>();
@@ -302,7 +302,11 @@ final class KeySequencer {
 
     private void recordCommittedTask(TaskPosition marker) {
         removeMarker(marker);
-        committedMarkersByTask.put(marker.taskId, new CommittedTask(marker.contentDigest, marker.firstCallIndex));
+        addCommittedTask(marker.taskId, new CommittedTask(marker.contentDigest, marker.firstCallIndex));
+    }
+
+    private void addCommittedTask(PendingEnqueue.TaskId taskId, CommittedTask task) {
+        committedMarkersByTask.put(taskId, task);
         if (committedMarkersByTask.size() > MAX_COMMITTED_MARKERS)
             committedMarkersByTask.remove(
                     committedMarkersByTask.keySet().iterator().next());
@@ -357,7 +361,12 @@ final class KeySequencer {
             }
             position.calls.removeIf(other -> other.state == PendingEnqueue.State.FINISHED);
             if (position.calls.isEmpty()) {
+                // Another failed call with this task may still be repeated.
+                CommittedTask task = committedMarkersByTask.get(position.taskId);
+                if (task == null && position.firstCallIndex != call.callIndex)
+                    task = new CommittedTask(digestContent(call), position.firstCallIndex);
                 removePosition(position);
+                if (task != null) addCommittedTask(position.taskId, task);
                 removedCount++;
             } else {
                 // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.

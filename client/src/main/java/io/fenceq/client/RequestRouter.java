@@ -93,6 +93,9 @@ final class RequestRouter {
         final BrokerConnection connection = new BrokerConnection(environment, options, () -> ++lastRequestId, this);
         private boolean mustRequestHints;
 
+        /** The broker measures the delay of later frames against the first one. */
+        private boolean mustSendFirstFrame;
+
         /** No request waits for this connection while another one is ready. */
         @Override
         public void onTick() {
@@ -111,6 +114,7 @@ final class RequestRouter {
 
         @Override
         public void onStreamReady(ServerFrame firstFrame) {
+            mustSendFirstFrame = true;
             mustRequestHints = firstFrame.hasBroker() && options.usesDirectRouting();
             if (!firstFrame.hasClusterId()) return;
             if (clusterId != null && clusterId != firstFrame.getClusterId()) onClusterChanged.run();
@@ -123,7 +127,9 @@ final class RequestRouter {
                 mustRequestHints = false;
                 frame.setRequestsRouteHints(true);
             }
-            return false;
+            boolean isFirstFrame = mustSendFirstFrame;
+            mustSendFirstFrame = false;
+            return isFirstFrame;
         }
 
         @Override

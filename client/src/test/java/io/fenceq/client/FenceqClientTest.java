@@ -92,6 +92,26 @@ class FenceqClientTest {
     }
 
     @Test
+    void closeInAHandlerDoesNotWaitForTheCloseThatAwaitsIt() throws Exception {
+        try (var broker = new LoopbackBroker()) {
+            var client = FenceqClient.connect(broker.getAddress());
+            var handlerStart = new CountDownLatch(1);
+            var closingThread = new Thread(client::close);
+            client.startWorker("q", WorkerOptions.getDefaults(), task -> {
+                handlerStart.countDown();
+                while (closingThread.getState() != Thread.State.WAITING) Thread.sleep(1);
+                client.close();
+            });
+            client.enqueueTask("q", TaskRequest.of("task", ""));
+            handlerStart.await();
+            closingThread.start();
+            closingThread.join();
+
+            assertEquals(1, broker.outcomes.size(), "the worker was aborted before the handler's completion");
+        }
+    }
+
+    @Test
     void linkReportsBytesBeforeFrameAndWritabilityAfterLargeFrame() throws Exception {
         var events = new LinkedBlockingQueue<String>();
         try (var broker = new LoopbackBroker();

@@ -529,6 +529,18 @@ class ProducerTest {
     }
 
     @Test
+    void sendsItsTimeAsSoonAsANewStreamIsReady() {
+        enqueue("q", "charge", "k");
+        getStream().accept(takeEnqueue("charge"));
+        getStream().disconnect();
+        environment.advance(1_000);
+
+        assertEquals(
+                List.of(0),
+                getStream().frames.stream().map(ClientFrame::getRequestsCount).toList());
+    }
+
+    @Test
     void setsTimeOfSendingInEachFrame() {
         for (String key : List.of("a", "b")) {
             environment.advance(100);
@@ -637,6 +649,21 @@ class ProducerTest {
         for (var result : enqueueBatch("k", "debit", "fee"))
             assertFalse(getFailure(result).isOutcomeUnknown());
         assertTrue(getStream().takeRequests().stream().allMatch(Request::hasGetTask));
+    }
+
+    @Test
+    void repeatsFailedBatchesThatShareATaskInTheirOriginalOrder() {
+        producer = new Producer(environment, OPTIONS.withCallTimeout(Duration.ofMillis(200)));
+        enqueueBatch("k", "charge");
+        var failedResults = enqueueBatch("k", "charge", "refund");
+        environment.advance(400);
+        getStream().takeRequests().forEach(request -> getStream().refuse(request, ErrorCode.TASK_NOT_FOUND));
+        assertTrue(failedResults.get(1).isCompletedExceptionally());
+
+        enqueueBatch("k", "charge");
+        getStream().accept(takeEnqueue("charge"));
+        enqueueBatch("k", "charge", "refund");
+        takeEnqueue("charge", "refund");
     }
 
     @Test

@@ -121,12 +121,13 @@ class LateCopyTest {
         assertEquals(firstTaskId, broker.call(ENQUEUE).getEnqueueTask().getTaskId());
     }
 
-    @Test
-    void refusesAnEnqueueThatAStreamDelayedBeyondTheRetention() throws TextFormat.ParseException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnEnqueueThatAStreamDelayedBeyondTheRetention(boolean isFirstFrame) throws TextFormat.ParseException {
         List<ServerFrame> frames = new ArrayList<>();
         LinkListener<ClientFrame> stream = broker.openStream(frames);
         broker.createQueue("charges", "");
-        stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
+        if (!isFirstFrame) stream.onFrame(TextFormat.parse("worker_time_millis: 500", ClientFrame.class));
         broker.drainTasks();
         broker.advanceMillis(18_000);
 

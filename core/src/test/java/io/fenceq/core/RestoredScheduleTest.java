@@ -3,11 +3,16 @@ package io.fenceq.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.LookUpQueue;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.SyncPartition;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteOperation.Commit;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,13 +58,49 @@ class RestoredScheduleTest {
     @Test
     void joinOnceThePausedQueueHasNoScheduledTask() {
         setPaused("fees", false);
-        for (String taskKey : List.of("1", "3", "5")) {
-            broker.call("repair_task {queue: 'payouts' task_key: '" + taskKey
-                    + "' action: CANCEL successors: RELEASE_SUCCESSORS expected_state: SCHEDULED}");
-        }
+        cancelTasks("payouts", "1", "3", "5");
         broker.advanceMillis(1_100);
 
         assertEquals(List.of("2", "4", "6"), broker.drainTasks());
+    }
+
+    @Test
+    void joinIfAnEarlierReleaseHasResumedTheQueueWithoutEndingItsReplay() {
+        setPaused("fees", false);
+        QueueDescriptor.Builder queue = broker
+                .callOwner(ShardRequest.newBuilder()
+                        .setLookUpQueue(LookUpQueue.newBuilder().setName("payouts")))
+                .getQueues(0)
+                .toBuilder();
+        queue.setVersion(queue.getVersion() + 1).getSettingsBuilder().setPaused(false);
+        broker.callOwner(ShardRequest.newBuilder()
+                .setSyncPartition(SyncPartition.newBuilder().setQueue(queue)));
+
+        assertEquals(List.of("1", "2", "3", "4", "5", "6"), broker.drainTasks());
+    }
+
+    @Test
+    void awaitTheReplayAlsoInAQueueThatIsCreatedDuringIt() {
+        cancelTasks("payouts", "1", "3", "5");
+        cancelTasks("fees", "2", "4", "6");
+        broker.advanceMillis(1_100);
+        broker.createQueue("refunds", "");
+        scheduleTask("refunds", "refund", -1);
+        broker.advanceMillis(1);
+
+        KnownIssue.expectFailure(
+                "joined its key during the replay",
+                () -> assertEquals(
+                        TaskState.SCHEDULED,
+                        broker.getTask("refunds", "refund").getState(),
+                        "the task joined its key during the replay"));
+    }
+
+    private void cancelTasks(String queue, String... taskKeys) {
+        for (String taskKey : taskKeys) {
+            broker.call("repair_task {queue: '" + queue + "' task_key: '" + taskKey
+                    + "' action: CANCEL successors: RELEASE_SUCCESSORS expected_state: SCHEDULED}");
+        }
     }
 
     private void setPaused(String queue, boolean isPaused) {

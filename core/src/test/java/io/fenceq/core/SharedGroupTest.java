@@ -4,20 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.LazyQueue;
 import io.fenceq.core.proto.LookUpQueue;
-import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
-import io.fenceq.protocol.Link;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.KeyHistoryEntry;
@@ -26,7 +22,6 @@ import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -197,8 +192,8 @@ class SharedGroupTest {
 
         assertEquals(
                 ShardResponse.Rejection.PARTITION_OUTDATED,
-                callOwner(enqueue.setShard(1)).getRejection());
-        assertTrue(callOwner(enqueue.setShard(2)).getResponse().hasEnqueueTask());
+                broker.callOwner(enqueue.setShard(1)).getRejection());
+        assertTrue(broker.callOwner(enqueue.setShard(2)).getResponse().hasEnqueueTask());
         assertEquals(List.of(), broker.leaseTasks());
     }
 
@@ -215,7 +210,7 @@ class SharedGroupTest {
 
         broker.restoreShards(snapshot, shard -> shard == 0);
 
-        assertTrue(callOwner(enqueue.setShard(3)).getResponse().hasEnqueueTask());
+        assertTrue(broker.callOwner(enqueue.setShard(3)).getResponse().hasEnqueueTask());
         assertEquals(queue.getQueueId(), lookUpQueue("late-0").getQueueId());
         assertEquals(
                 1, broker.call("lease_tasks {queues: 'late-0'}").getLeaseTasks().getTasksCount());
@@ -231,7 +226,7 @@ class SharedGroupTest {
 
         assertEquals(
                 ShardResponse.Rejection.PARTITION_OUTDATED,
-                callOwner(enqueue.setShard(3)).getRejection());
+                broker.callOwner(enqueue.setShard(3)).getRejection());
     }
 
     @Test
@@ -242,7 +237,7 @@ class SharedGroupTest {
                 .setQueue("unfinished")
                 .setOrderingGroup("shared");
 
-        assertFalse(callOwner(creation).getQueues(0).getHasLazyPartitions());
+        assertFalse(broker.callOwner(creation).getQueues(0).getHasLazyPartitions());
 
         assertFalse(lookUpQueue("unfinished").getHasLazyPartitions());
         enqueueIntoEveryPartition("unfinished");
@@ -276,7 +271,7 @@ class SharedGroupTest {
         assertEquals(
                 List.of(false, true, false),
                 Stream.of(7, 8, 7)
-                        .map(prefix -> callOwner(enqueue.setCallIdPrefix(prefix))
+                        .map(prefix -> broker.callOwner(enqueue.setCallIdPrefix(prefix))
                                 .getResponse()
                                 .getEnqueueTask()
                                 .getDuplicate())
@@ -284,7 +279,7 @@ class SharedGroupTest {
     }
 
     private QueueDescriptor lookUpQueue(String name) {
-        return callOwner(ShardRequest.newBuilder()
+        return broker.callOwner(ShardRequest.newBuilder()
                         .setLookUpQueue(LookUpQueue.newBuilder().setName(name)))
                 .getQueues(0);
     }
@@ -305,26 +300,6 @@ class SharedGroupTest {
                 .setTaskKey("task")
                 .setPayload(ByteString.EMPTY);
         return enqueue;
-    }
-
-    /** Sends a request as the gateway of another broker would. */
-    private ShardResponse callOwner(ShardRequest.Builder request) {
-        List<ShardResponse> responses = new ArrayList<>();
-        broker.getCore()
-                .getOwners()
-                .get(0)
-                .acceptGateway(new Link<>() {
-                    @Override
-                    public void send(OwnerFrame frame) {
-                        responses.addAll(frame.getResponsesList());
-                    }
-
-                    @Override
-                    public void close() {}
-                })
-                .onFrame(GatewayFrame.newBuilder().addRequests(request).build());
-        broker.advanceMillis(10);
-        return Iterables.getOnlyElement(responses);
     }
 
     private void createQueue(String name) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.TextFormat;
 import io.fenceq.core.access.Principal;
@@ -14,6 +15,10 @@ import io.fenceq.core.environment.Clock;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.core.gateway.routing.PeerConnector;
 import io.fenceq.core.membership.BrokerLocation;
+import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -261,6 +266,26 @@ final class SingleBroker implements Clock {
         List<Response> responses = new ArrayList<>();
         gateway.submit(principal, request, responses::add);
         return responses;
+    }
+
+    /** Sends a request as the gateway of another broker would. */
+    ShardResponse callOwner(ShardRequest.Builder request) {
+        List<ShardResponse> responses = new ArrayList<>();
+        getCore()
+                .getOwners()
+                .get(0)
+                .acceptGateway(new Link<>() {
+                    @Override
+                    public void send(OwnerFrame frame) {
+                        responses.addAll(frame.getResponsesList());
+                    }
+
+                    @Override
+                    public void close() {}
+                })
+                .onFrame(GatewayFrame.newBuilder().addRequests(request).build());
+        advanceMillis(10);
+        return Iterables.getOnlyElement(responses);
     }
 
     Response await(List<Response> responses) {

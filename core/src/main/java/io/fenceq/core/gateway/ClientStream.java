@@ -46,7 +46,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     private final Gateway gateway;
     private final Principal principal;
     private final CallerStatus callerStatus = new CallerStatus();
-    private final StreamDelay delay = new StreamDelay();
+    private final StreamDelay delay;
     private final RefusalPacer refusalPacer = new RefusalPacer(this::sendResponse);
     private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
     private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
@@ -66,6 +66,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     ClientStream(Gateway gateway, Principal principal, FrameWriter.Outbox outbox, Link<ServerFrame> link) {
         this.gateway = gateway;
         this.principal = principal;
+        delay = new StreamDelay(gateway.pools.context.getNanos() / MILLISECOND);
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         append(FrameWriter.SMALL_MESSAGE_BYTES)
                 .setClusterId(gateway.pools.context.layout.clusterId())

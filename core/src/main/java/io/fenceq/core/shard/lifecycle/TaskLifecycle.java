@@ -270,6 +270,8 @@ public final class TaskLifecycle implements DeadlineHandler {
     public Set<Long> findGroupsAwaitingReplay() {
         if (dataLoss.getEpoch() == 0) return Set.of();
         return partitions.resident.getPartitions().stream()
+                // A catalog owner of 0.4.0 resumes a queue without clearing awaits_replay.
+                .filter(QueuePartition::isPaused)
                 .filter(partition ->
                         partition.getDescriptor().getAwaitsReplay() && partition.countTasks(TaskState.SCHEDULED) > 0)
                 .map(partition -> partition.getDescriptor().getGroup().getGroupId())

@@ -287,7 +287,8 @@ class RepairSelectionTest {
                 "action: RETRY",
                 CANCEL + "state: READY",
                 CANCEL + "ordering_key: 'a'",
-                CANCEL + "error_contains: 'e'"
+                CANCEL + "error_contains: 'e'",
+                CANCEL + "dry_run: true"
             })
     void refusesAPurgeWithAFilterOrAnotherAction(String fields) {
         broker.assertFails(INVALID_ARGUMENT, "repair_tasks {queue: 'q' all_states: true " + fields + "}");

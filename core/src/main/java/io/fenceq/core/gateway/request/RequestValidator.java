@@ -366,9 +366,10 @@ public final class RequestValidator {
         if (repair.getSuccessors() != SuccessorAction.RELEASE_SUCCESSORS
                 || repair.getStateValue() != 0
                 || repair.hasOrderingKey()
+                || repair.getDryRun()
                 || !repair.getErrorContains().isEmpty()) {
             throw new InvalidRequestException("allStates requires action=cancel and successors=releaseSuccessors,"
-                    + " and excludes state, orderingKey and errorContains");
+                    + " and excludes state, orderingKey, errorContains and dryRun");
         }
     }
 

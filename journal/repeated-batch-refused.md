@@ -7,6 +7,7 @@
 **Cause.** The first repeat removed the charge's position, so its next call got a new one behind the refund.
 
 **Fix.** A committed task that had several calls keeps its first call's index in the bounded map of committed tasks.
+Its repeat passes only the calls from before its commit; the first version let a reused task key pass any later failure.
 
 **Cost.** None.
 

@@ -33,7 +33,10 @@ export class KeySequencer {
   private readonly positionsByKey = new Map<string, TaskPosition[]>();
   private readonly positionsByTask = new Map<string, TaskPosition>();
   /** The tasks that a lookup has found. They outlast the suspension, until a repeat of the failed call succeeds. */
-  private readonly committedMarkersByTask = new Map<string, { contentDigest?: string; firstCallIndex: number }>();
+  private readonly committedMarkersByTask = new Map<
+    string,
+    { contentDigest?: string; firstCallIndex: number; maxPassedCallIndex: number }
+  >();
   private markerCount = 0;
   private changedKeys = new Set<string>();
   private areAllKeysSuspended = false;
@@ -109,7 +112,11 @@ export class KeySequencer {
     if (!task || digestContent(enqueue.task) !== task.contentDigest) return;
     position.mayBeApplied = true;
     const index = positions.findIndex(
-      (other) => other === position || (other.isMarker() && other.firstCallIndex > task.firstCallIndex),
+      (other) =>
+        other === position ||
+        (other.isMarker() &&
+          other.firstCallIndex > task.firstCallIndex &&
+          other.firstCallIndex <= task.maxPassedCallIndex),
     );
     position.firstCallIndex = positions[index].firstCallIndex;
     positions.splice(positions.indexOf(position), 1);
@@ -249,11 +256,16 @@ export class KeySequencer {
 
   private recordCommittedTask(marker: TaskPosition): void {
     this.removeMarker(marker);
-    this.addCommittedTask(marker.taskId, marker.contentDigest, marker.firstCallIndex);
+    this.addCommittedTask(marker.taskId, marker.contentDigest, marker.firstCallIndex, Infinity);
   }
 
-  private addCommittedTask(taskId: string, contentDigest: string | undefined, firstCallIndex: number): void {
-    this.committedMarkersByTask.set(taskId, { contentDigest, firstCallIndex });
+  private addCommittedTask(
+    taskId: string,
+    contentDigest: string | undefined,
+    firstCallIndex: number,
+    maxPassedCallIndex: number,
+  ): void {
+    this.committedMarkersByTask.set(taskId, { contentDigest, firstCallIndex, maxPassedCallIndex });
     const [oldestTaskId] = this.committedMarkersByTask.keys();
     if (this.committedMarkersByTask.size > MAX_COMMITTED_MARKERS) this.committedMarkersByTask.delete(oldestTaskId);
   }
@@ -315,7 +327,7 @@ export class KeySequencer {
         this.removePosition(position);
         // Another failed call with this task may still be repeated.
         if (firstCallIndex !== call.callIndex)
-          this.addCommittedTask(position.taskId, digestContent(call.task), firstCallIndex);
+          this.addCommittedTask(position.taskId, digestContent(call.task), firstCallIndex, this.lastCallIndex);
         removedCount++;
       } else {
         // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.

@@ -76,8 +76,13 @@ for (const [method, ...parameters] of INVALID_CALLS) {
   test(`${method} with ${description} is refused and suspends its key`, async (context) => {
     const { producer } = createScriptedProducer(context, { callTimeoutMillis: 100 });
     for (let round = 0; round < 2; round++) {
-      await assert.rejects(Promise.all([producer[method](...parameters)].flat()), { code: "INVALID_ARGUMENT" });
+      const refusal = assert.rejects(Promise.all([producer[method](...parameters)].flat()), {
+        code: "INVALID_ARGUMENT",
+      });
+      // In the first round, the successor is called in the same iteration of the event loop.
+      if (round > 0) await refusal;
       await assert.rejects(producer.enqueueTask("payments", createTask("refund")), OrderingKeySuspendedError);
+      await refusal;
     }
   });
 }

@@ -188,4 +188,12 @@ test("failed batches that share a task can be repeated in their original order",
     stream.requests.at(-1).enqueueTasks?.tasks.map((task) => task.taskKey),
     ["charge", "refund"],
   );
+
+  // A reuse of the task key is a new call, which does not pass a later failure.
+  stream.respond(stream.requests.at(-1), { enqueueTasks: { results: [{ task: {} }, { task: {} }] } });
+  void enqueueBatch("fee");
+  await brokers.advanceTime(1_000);
+  void enqueueBatch("charge");
+  await brokers.advanceTime();
+  assert.equal(stream.requests.at(-1).getTask?.taskKey, "fee");
 });

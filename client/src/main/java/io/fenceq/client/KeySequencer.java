@@ -44,7 +44,8 @@ final class KeySequencer {
         void fail(PendingEnqueue enqueue, FenceqException exception);
     }
 
-    private record CommittedTask(long contentDigest, long firstCallIndex) {}
+    /** Its repeat passes the markers after {@code firstCallIndex}, up to {@code maxPassedCallIndex}. */
+    private record CommittedTask(long contentDigest, long firstCallIndex, long maxPassedCallIndex) {}
 
     /** Beyond this many markers, all keys are suspended, because dropping a marker could reorder its key. */
     static final int MAX_MARKERS = 500_000;
@@ -133,7 +134,10 @@ final class KeySequencer {
         position.mayBeApplied = true;
         int index = Iterables.indexOf(
                 positions,
-                other -> other == position || (other.isMarker() && other.firstCallIndex > task.firstCallIndex()));
+                other -> other == position
+                        || (other.isMarker()
+                                && other.firstCallIndex > task.firstCallIndex()
+                                && other.firstCallIndex <= task.maxPassedCallIndex()));
         position.firstCallIndex = positions.get(index).firstCallIndex;
         positions.remove(position);
         positions.add(index, position);
@@ -302,7 +306,7 @@ final class KeySequencer {
 
     private void recordCommittedTask(TaskPosition marker) {
         removeMarker(marker);
-        addCommittedTask(marker.taskId, new CommittedTask(marker.contentDigest, marker.firstCallIndex));
+        addCommittedTask(marker.taskId, new CommittedTask(marker.contentDigest, marker.firstCallIndex, Long.MAX_VALUE));
     }
 
     private void addCommittedTask(PendingEnqueue.TaskId taskId, CommittedTask task) {
@@ -363,10 +367,11 @@ final class KeySequencer {
             if (position.calls.isEmpty()) {
                 // Another failed call with this task may still be repeated.
                 CommittedTask task = committedMarkersByTask.get(position.taskId);
-                if (task == null && position.firstCallIndex != call.callIndex)
-                    task = new CommittedTask(digestContent(call), position.firstCallIndex);
+                long firstCallIndex = task == null ? position.firstCallIndex : task.firstCallIndex();
                 removePosition(position);
-                if (task != null) addCommittedTask(position.taskId, task);
+                if (firstCallIndex != call.callIndex)
+                    addCommittedTask(
+                            position.taskId, new CommittedTask(digestContent(call), firstCallIndex, lastCallIndex));
                 removedCount++;
             } else {
                 // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.

@@ -663,7 +663,12 @@ class ProducerTest {
         enqueueBatch("k", "charge");
         getStream().accept(takeEnqueue("charge"));
         enqueueBatch("k", "charge", "refund");
-        takeEnqueue("charge", "refund");
+        getStream().accept(takeEnqueue("charge", "refund"));
+
+        // A reuse of the task key is a new call, which does not pass a later failure.
+        enqueueBatch("k", "fee");
+        getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
+        assertTrue(getFailureAfterLookup(enqueueBatch("k", "charge").get(0)) instanceof OrderingKeySuspendedException);
     }
 
     @Test

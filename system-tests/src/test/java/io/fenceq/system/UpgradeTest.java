@@ -1,5 +1,6 @@
 package io.fenceq.system;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -7,7 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import io.fenceq.cli.backup.BackupCommand;
+import io.fenceq.cli.backup.BackupRestorer;
 import io.fenceq.cli.backup.BackupSummary;
+import io.fenceq.cli.backup.BlockingWriter;
 import io.fenceq.cli.cluster.ClusterOptions;
 import io.fenceq.cli.cluster.LocalCluster;
 import io.fenceq.cli.cluster.files.ClusterNode;
@@ -18,6 +22,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.memory.InMemoryCluster;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.EventLoops;
@@ -208,10 +213,20 @@ class UpgradeTest {
         assertRestoreFails(ByteBuffer.wrap(intact).putInt(8, UNKNOWN_VERSION).array(), "backup format version 99");
     }
 
-    private void assertRestoreFails(byte[] content, String expectedText) throws IOException {
+    private void assertRestoreFails(byte[] content, String expectedText) throws Exception {
         Path file = Files.write(directory.resolve("changed"), content);
-        var failure = assertThrows(IOException.class, () -> BackupSummary.verifyFile(file));
+        int shardCount = BackupCommand.readShardCount(directory.resolve(FormatFixture.BACKUP_FILE_NAME));
+        var cluster = new InMemoryCluster(shardCount);
+        var failure = assertThrows(
+                IOException.class,
+                () -> BackupRestorer.restoreBackup(
+                        file, (eventLoop, unused) -> completedFuture(cluster.connect(eventLoop))));
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
+        try (var writer = new BlockingWriter(eventLoop -> completedFuture(cluster.connect(eventLoop)))) {
+            for (int shard = 0; shard < shardCount; shard++) {
+                assertEquals(1, writer.readLease(shard).lastSequence(), "the marker must be the only commit");
+            }
+        }
     }
 
     private void assertStartFails(String expectedText) {

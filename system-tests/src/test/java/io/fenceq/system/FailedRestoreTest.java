@@ -48,6 +48,19 @@ class FailedRestoreTest {
 
     @Test
     @RequiresPostgres
+    void restoresAnyShardCountAfterMistypedFileName() throws Exception {
+        try (var server = new LocalPostgres()) {
+            server.startAsPrimary();
+            String storeOption = "--store=" + server.getUrl("postgres");
+            String file = createBackup("backup").toString();
+            runCommand("backup", "restore", storeOption, file + "-mistyped").assertFailure("mistyped");
+
+            runCommand("backup", "restore", storeOption, file).assertSuccess("in 8 shards");
+        }
+    }
+
+    @Test
+    @RequiresPostgres
     void stopsBrokerBeforeItJoinsOrTakesShardsFromRestore() throws Exception {
         try (var server = new LocalPostgres()) {
             server.startAsPrimary();

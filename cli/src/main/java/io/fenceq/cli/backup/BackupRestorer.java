@@ -10,7 +10,6 @@ import io.fenceq.store.Store;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.StoreNodeOptions;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +27,7 @@ public final class BackupRestorer implements BackupReader.Visitor {
     private static final String OWNER_NAME = "restore";
 
     public interface StoreConnector {
-        /** {@code shardCount} applies if connecting creates the cluster. */
+        /** {@code shardCount} applies if connecting creates the cluster, or finds a database with one unused shard. */
         CompletableFuture<Store> connectStore(EventLoop eventLoop, int shardCount);
     }
 
@@ -64,7 +63,8 @@ public final class BackupRestorer implements BackupReader.Visitor {
         try {
             return BackupReader.readHeader(file).shardCount();
         } catch (IOException reportedAfterMarking) {
-            return StoreNodeOptions.DEFAULT_SHARD_COUNT;
+            // One marked shard stops brokers, and the repeated restore adds the others.
+            return 1;
         }
     }
 

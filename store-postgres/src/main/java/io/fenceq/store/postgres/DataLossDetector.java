@@ -4,9 +4,11 @@ import io.fenceq.store.LeaseRecord;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -14,17 +16,17 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>The one row of {@code fenceq.timeline} records where brokers last used the database, and which standbys were
  * synchronous. Every copy carries that row, so it can be judged without any broker's memory. A running broker also
- * compares the leases with those that it has seen committed. A verdict is permanent: it is stored in {@code loss_reason}.
+ * compares the leases, and each new {@link ServerStart}, with those that it has seen committed. A verdict is permanent: it is stored in {@code loss_reason}.
  */
 final class DataLossDetector {
     /** A condition of every write. */
     static final String HAS_NO_LOSS = "(SELECT loss_reason IS NULL FROM fenceq.timeline)";
 
-    /** Excludes subscribers and backups. Without pg_read_all_stats, only application_name and pid are visible. */
+    /** Excludes backups, and subscribers, which connect to a database. Without pg_read_all_stats, only application_name and pid are visible. */
     private static final String STANDBYS = """
             pg_stat_replication WHERE state IS DISTINCT FROM 'backup'
               AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
-              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical' AND active_pid = pid)""";
+              AND pid IN (SELECT pid FROM pg_stat_activity WHERE datid IS NULL)""";
 
     /** pg_upgrade changes system_id and keeps table_oids. A dump or a subscription changes table_oids. */
     private static final String CURRENT_IDENTITY = """
@@ -46,10 +48,22 @@ final class DataLossDetector {
               nullif(current_setting('cluster_name'), ''), 'walreceiver')::name::text
             FROM pg_settings WHERE name = 'primary_conninfo' AND setting <> ''""";
 
+    /**
+     * Whether a recovery in standby mode ended as an archive does: at the end of a WAL segment, less a cut record of up to
+     * 4 pages, and with nothing from a live primary. A failed attempt to stream sets the receive LSN to a segment's start.
+     */
+    private static final String HAS_REPLAYED_ONLY_WHOLE_SEGMENTS = """
+            SELECT mod(pg_last_wal_receive_lsn() - '0/0'::pg_lsn, bytes_per_wal_segment) = 0
+              AND mod(pg_last_wal_replay_lsn() - '0/0'::pg_lsn, bytes_per_wal_segment)
+                NOT BETWEEN 1 AND bytes_per_wal_segment - 4 * database_block_size
+              AND (pg_last_xact_replay_timestamp() > pg_postmaster_start_time()) IS NOT TRUE
+            FROM pg_control_init()""";
+
     /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
     private static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
 
-    private static final String UPDATE_IDENTITY = """
+    private static final String UPDATE_IDENTITY =
+            """
             UPDATE fenceq.timeline t
             SET (system_id, timeline_id, database_oid, table_oids) = (c.system_id, c.timeline_id, c.database_oid, c.table_oids),
               loss_reason = CASE
@@ -62,12 +76,14 @@ final class DataLossDetector {
                   AND (pg_last_wal_replay_lsn() IS NOT NULL
                     OR EXISTS (SELECT FROM pg_settings WHERE name = 'primary_conninfo' AND setting = ''))
                   THEN 'it was recovered from an archive'
+                WHEN current_setting('restore_command') <> '' AND (%s)
+                  THEN 'it was recovered from an archive in standby mode'
                 WHEN NOT t.is_synchronous OR standby_name <> ALL (t.synchronous_names)
                   THEN 'a standby that was not synchronous has been promoted'
               END
             FROM (%s) c, (SELECT (%s) AS standby_name) s
             WHERE t.loss_reason IS NULL AND (t.system_id, t.timeline_id, t.database_oid, t.table_oids)
-              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(CURRENT_IDENTITY, OWN_STANDBY_NAME) + COMMIT_LOCALLY;
+              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(HAS_REPLAYED_ONLY_WHOLE_SEGMENTS, CURRENT_IDENTITY, OWN_STANDBY_NAME) + COMMIT_LOCALLY;
 
     private static final String RECORD_LOSS =
             "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL" + COMMIT_LOCALLY;
@@ -86,6 +102,8 @@ final class DataLossDetector {
             ) %s""".formatted(CURRENT_REPLICATION, READ_LOSS_REASON);
 
     private final Map<Integer, LeaseRecord> committedLeasesByShard = new ConcurrentHashMap<>();
+    /** The server starts that lacked none of this broker's earlier commits. */
+    private final Set<OffsetDateTime> verifiedStartTimes = ConcurrentHashMap.newKeySet();
 
     /** The table is no migration, because brokers of 0.4.0 would refuse a newer schema during a rolling upgrade. */
     static void createTable(Statement statement) throws SQLException {
@@ -116,12 +134,18 @@ final class DataLossDetector {
 
     /** A server cannot lose a commit without closing its sessions, so only a new session needs this check. */
     void checkNewSession(Session session) throws SQLException {
-        // The copy precedes the query's snapshot.
+        // The copy precedes the queries' snapshots, and has no commit that followed an unverified start.
         Map<Integer, LeaseRecord> expectedLeases = Map.copyOf(committedLeasesByShard);
+        ServerStart.recordCurrentStart(session);
+        List<ServerStart> newStarts = ServerStart.readStarts(session).stream()
+                .filter(start -> !verifiedStartTimes.contains(start.startedAt()))
+                .toList();
         List<Integer> outdatedShards = new ArrayList<>();
         session.executeQuery("SELECT shard, " + CommitWriter.LEASE_COLUMNS + " FROM fenceq.leases", row -> {
             int shard = row.getInt("shard");
-            if (!canFollow(CommitWriter.readLease(row), expectedLeases.getOrDefault(shard, LeaseRecord.INITIAL)))
+            LeaseRecord expected = expectedLeases.getOrDefault(shard, LeaseRecord.INITIAL);
+            if (!canFollow(CommitWriter.readLease(row), expected)
+                    || newStarts.stream().anyMatch(start -> start.precedesLease(shard, expected)))
                 outdatedShards.add(shard);
         });
         if (!outdatedShards.isEmpty()) {
@@ -132,6 +156,7 @@ final class DataLossDetector {
         }
         session.executeQuery(UPDATE_IDENTITY, row -> {});
         throwOnLoss(session, READ_LOSS_REASON);
+        newStarts.forEach(start -> verifiedStartTimes.add(start.startedAt()));
     }
 
     /** Records which standbys are synchronous, and throws if any broker has recorded a loss. */
@@ -150,7 +175,7 @@ final class DataLossDetector {
         session.executeQuery(query, row -> {
             throw Schema.createRefusal(
                     "the database may have lost confirmed writes, because " + row.getString(1)
-                            + "; stop the brokers, and move it to a new database with `fenceq backup create` and `fenceq backup restore`, so that no task ID is reused");
+                            + "; if this server is a former primary, stop it; otherwise stop the brokers, and move the data to a new database with `fenceq backup create` and `fenceq backup restore`, so that no task ID is reused");
         });
     }
 }

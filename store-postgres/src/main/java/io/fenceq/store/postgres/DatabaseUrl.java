@@ -35,11 +35,23 @@ public final class DatabaseUrl {
     /** The detail of a server error can quote a row. Prepared statements transfer rows in binary. */
     private static final Map<String, String> FIXED_PARAMETERS =
             Map.of("targetServerType", "primary", "logServerErrorDetail", "false", "prepareThreshold", "1");
+    /** The properties for which the driver accepts more than their choices, default value or fixed value suggest. */
+    private static final Map<PGProperty, String> VALUE_PATTERNS = Map.of(
+            PGProperty.SSL, "(true|false)?",
+            PGProperty.LOGIN_TIMEOUT, "-?[0-9]*[.]?[0-9]+",
+            PGProperty.PROTOCOL_VERSION, "3([.][02])?",
+            PGProperty.TARGET_SERVER_TYPE, "primary|master",
+            PGProperty.REQUIRE_AUTH,
+                    "( *(%s) *(,|$))+".formatted(String.join("|", PGProperty.REQUIRE_AUTH.getChoices())));
     /** The driver reads these only from a URL, or lets the URL override them. */
     private static final Set<String> ADDRESS_PARAMETERS =
             Set.of("host", "port", "dbname", "service", "PGHOST", "PGPORT", "PGDBNAME");
     /** The SQLSTATE of a server that is unreachable or is not the primary. */
     private static final String UNABLE_TO_CONNECT_STATE = "08001";
+
+    interface ConnectionInitializer {
+        void initializeConnection(Connection connection) throws SQLException;
+    }
 
     private final String location;
     /** One location per host, because the driver finds no entry of the password file for a list of hosts. */
@@ -71,8 +83,12 @@ public final class DatabaseUrl {
         int parameterNumber = 0;
         for (String parameter : Splitter.on('&').omitEmptyStrings().split(parts.size() == 2 ? parts.get(1) : "")) {
             List<String> pair = Splitter.on('=').limit(2).splitToList(parameter);
-            String value = pair.size() == 2 ? decodeValue(pair.get(1)) : "";
+            String encodedValue = pair.size() == 2 ? pair.get(1) : "";
+            String value = decodeValue(encodedValue);
             checkParameter(++parameterNumber, pair.get(0), value);
+            checkArgument(
+                    !pair.get(0).equals("user") || encodedValue.matches("[^:;?=]*"),
+                    "the parameter user of the database URL may include a password; give that as \"&password=\", and percent-encode any of :;?= in the role's name");
             parameters.put(pair.get(0), value);
         }
         parameters.putAll(FIXED_PARAMETERS);
@@ -99,20 +115,32 @@ public final class DatabaseUrl {
         return Boolean.parseBoolean(parameters.get(ACCEPT_ASYNCHRONOUS_STANDBYS));
     }
 
-    /** Connects to the primary among the URL's hosts, and tries the last one that was the primary first. */
-    Connection openConnection() throws SQLException {
+    /**
+     * Connects to the primary among the URL's hosts, and tries the last one that was the primary first. If {@code initializer}
+     * refuses that server, which may be a former primary, this call fails and the next one starts at the following host.
+     */
+    Connection openConnection(ConnectionInitializer initializer) throws SQLException {
         Properties properties = new Properties();
         properties.putAll(parameters);
         List<SQLException> failures = new ArrayList<>();
         int firstIndex = lastPrimaryIndex;
         for (int offset = 0; offset < hostLocations.size(); offset++) {
             int index = (firstIndex + offset) % hostLocations.size();
+            Connection connection;
             try {
-                Connection connection = new Driver().connect(hostLocations.get(index), properties);
-                lastPrimaryIndex = index;
-                return connection;
+                connection = new Driver().connect(hostLocations.get(index), properties);
             } catch (SQLException e) {
                 failures.add(e);
+                continue;
+            }
+            try {
+                initializer.initializeConnection(connection);
+                lastPrimaryIndex = index;
+                return connection;
+            } catch (SQLException | RuntimeException e) {
+                Session.closeConnection(connection);
+                if (Schema.isRefusal(e)) lastPrimaryIndex = (index + 1) % hostLocations.size();
+                throw e;
             }
         }
         throw failures.stream()
@@ -146,15 +174,20 @@ public final class DatabaseUrl {
                 property != null || name.equals(ACCEPT_ASYNCHRONOUS_STANDBYS),
                 "parameter number %s of the database URL has an unknown name; names are case-sensitive, and values must be percent-encoded",
                 number);
-        String pattern =
-                FIXED_PARAMETERS.getOrDefault(name, property == null ? "true|false" : getValuePattern(property));
+        // Errors of the server and the driver quote the values of other parameters.
+        checkArgument(
+                name.endsWith("password") || !value.matches("(?is).*password=.*"),
+                "the parameter %s of the database URL includes a password; separate parameters with \"&\"",
+                name);
+        String pattern = property == null ? "true|false" : getValuePattern(property);
         checkArgument(
                 value.matches("(?is)" + pattern), "the parameter %s of the database URL must match %s", name, pattern);
     }
 
     /** The driver declares the type of a property only by its choices and its default value. */
     private static String getValuePattern(PGProperty property) {
-        if (property == PGProperty.SSL) return "(true|false)?";
+        String pattern = VALUE_PATTERNS.getOrDefault(property, FIXED_PARAMETERS.get(property.getName()));
+        if (pattern != null) return pattern;
         if (property.getChoices() != null) return String.join("|", property.getChoices());
         String defaultValue = String.valueOf(property.getDefaultValue());
         return Stream.of("true|false", "-?[0-9]+")

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -22,6 +23,16 @@ final class Schema {
 
     /** The SQLSTATE of a database that fenceq refuses to use. fenceq.check_durability raises it too. */
     private static final String REFUSED_STATE = "FQ001";
+
+    /** A restore of an unreadable file leaves a single shard, whose only commit is the restore's marker. */
+    private static final String ADD_SHARDS_TO_UNUSED_CLUSTER = """
+            WITH resized AS (
+              UPDATE fenceq.cluster SET shard_count = ?
+              WHERE shard_count = 1 AND (SELECT last_sequence <= 1 FROM fenceq.leases WHERE shard = 0) RETURNING shard_count
+            ), added AS (
+              INSERT INTO fenceq.leases SELECT generate_series(1, shard_count - 1) FROM resized RETURNING shard
+            )
+            INSERT INTO fenceq.checkpoints SELECT shard FROM added""";
 
     private static final long MIGRATION_LOCK_KEY = 0x66656e636571L;
     private static final Logger LOG = LoggerFactory.getLogger(Schema.class);
@@ -50,6 +61,7 @@ final class Schema {
             }
             if (storedVersion == 0) createCluster(statement, shardCount);
             if (!hasTable(statement, "timeline")) DataLossDetector.createTable(statement);
+            if (!hasTable(statement, "server_starts")) ServerStart.createTable(statement);
         }
         connection.commit();
         connection.setAutoCommit(true);
@@ -61,8 +73,13 @@ final class Schema {
             long version = readVersion(statement);
             if (version == 0) {
                 migrate(connection, shardCount);
-            } else if (version < VERSION || !hasTable(statement, "timeline")) {
+            } else if (version < VERSION || !hasTable(statement, "server_starts")) {
                 throw createRefusal("the store is not empty: it holds a cluster of an earlier release");
+            } else {
+                try (PreparedStatement update = connection.prepareStatement(ADD_SHARDS_TO_UNUSED_CLUSTER)) {
+                    update.setInt(1, shardCount);
+                    update.execute();
+                }
             }
         }
     }
@@ -95,6 +112,10 @@ final class Schema {
 
     static SQLException createRefusal(String reason) {
         return new SQLException(reason, REFUSED_STATE);
+    }
+
+    static boolean isRefusal(Exception failure) {
+        return failure instanceof SQLException e && REFUSED_STATE.equals(e.getSQLState());
     }
 
     private static void createCluster(Statement statement, int shardCount) throws SQLException {

@@ -52,34 +52,30 @@ final class Session implements AutoCloseable {
         this.connection = connection;
     }
 
-    /** Every connection starts here, so that none depends on the server's defaults. */
     static Connection openConfiguredConnection(DatabaseUrl url) throws SQLException {
-        Connection connection = url.openConnection();
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(SETTINGS);
-            // The driver would report the warnings of the connection's start as those of a commit.
-            connection.clearWarnings();
-            return connection;
-        } catch (SQLException | RuntimeException e) {
-            closeConnection(connection);
-            throw e;
-        }
+        return url.openConnection(Session::configureConnection);
     }
 
     /** Connects, and refuses a database that is unsafe or does not hold the cluster of {@code layout}. */
     static Session open(DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector) throws SQLException {
-        Session session = new Session(openConfiguredConnection(url));
-        try {
-            if (!Schema.checkDatabase(session.connection).equals(layout)) {
+        return new Session(url.openConnection(connection -> {
+            configureConnection(connection);
+            if (!Schema.checkDatabase(connection).equals(layout)) {
                 throw Schema.createRefusal("the database now holds another cluster; restart this broker to join it");
             }
+            Session session = new Session(connection);
             session.executeQuery(TERMINATE_STALLED_SESSIONS, row -> {});
             lossDetector.checkNewSession(session);
-            return session;
-        } catch (SQLException | RuntimeException e) {
-            session.close();
-            throw e;
+        }));
+    }
+
+    /** Every connection starts here, so that none depends on the server's defaults. */
+    private static void configureConnection(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(SETTINGS);
         }
+        // The driver would report the warnings of the connection's start as those of a commit.
+        connection.clearWarnings();
     }
 
     /** For a session whose writes need not survive a crash. */

@@ -16,6 +16,7 @@ import io.fenceq.store.testing.RequiresPostgres;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @RequiresPostgres
 @Timeout(300)
 class DataLossDetectorTest {
+    private static final long SEGMENT_BYTES = 16 << 20;
+
     private final ScheduledExecutorService storeThread = Executors.newSingleThreadScheduledExecutor();
     private final List<BlockingStore> stores = new ArrayList<>();
     private LocalPostgres primary;
@@ -199,6 +202,121 @@ class DataLossDetectorTest {
         assertEquals(
                 WriteResult.UNKNOWN,
                 writeOnce(store, createCommit(2, "refused")).join());
+    }
+
+    /** A subscriber has such a connection while it copies a table. */
+    @Test
+    void acceptsLogicalReplicationConnectionWithoutActiveSlot() throws Exception {
+        executeSql(primary, "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data, pg_write_all_data");
+        String url = getUrl() + "&user=reader";
+        assertRefused(url, "only asynchronous standbys");
+        standby.kill();
+        try (Connection subscriber = DriverManager.getConnection(primary.getUrl("postgres")
+                + "&replication=database&assumeMinServerVersion=15&preferQueryMode=simple")) {
+            assertTrue(subscriber.isValid(0));
+            primary.waitUntilTrue("SELECT count(*) = 1 FROM pg_stat_replication");
+
+            assertEquals(new WriteResult.Committed(2), connectClient(url).write(createCommit(2, "next")));
+        }
+    }
+
+    @Test
+    void returnsToPrimaryAfterRefusingFormerPrimary() throws Exception {
+        setSynchronousStandby("first");
+        primary.kill();
+        standby.promote();
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "after failover")));
+        standby.kill();
+        primary.restart();
+        primary.waitUntilTrue("SELECT loss_reason IS NOT NULL FROM fenceq.timeline");
+
+        standby.restart();
+
+        assertEquals(new WriteResult.Committed(3), store.write(createCommit(3, "after restart")));
+    }
+
+    @Test
+    void recordsLossAfterAnotherClientHasReusedSequence() throws Exception {
+        setSynchronousStandby("first");
+        store.close();
+        // Only the primary lets this role connect, until the other client has written.
+        executeSql(primary, "CREATE ROLE delayed SUPERUSER");
+        standby.kill();
+        primary.changeSetting("synchronous_standby_names", "");
+        executeSql(primary, "ALTER ROLE delayed LOGIN");
+        connectClient(getUrl() + "&user=delayed&acceptAsynchronousStandbys=true")
+                .write(createCommit(2, "lost"));
+        promoteStandby(standby);
+        assertEquals(new WriteResult.Committed(2), connectClient(getUrl()).write(createCommit(2, "diverged")));
+
+        executeSql(standby, "ALTER ROLE delayed LOGIN");
+
+        standby.waitUntilTrue("SELECT loss_reason LIKE 'it lacks commits%' FROM fenceq.timeline");
+    }
+
+    @Test
+    void refusesStandbyThatReplayedOnlyWholeSegments() throws Exception {
+        stopPrimaryAtEndOfSegment();
+        standby.kill();
+        promoteStandby(standby);
+
+        assertRefused(getUrl(), "recovered from an archive");
+    }
+
+    @Test
+    void acceptsStandbyThatStreamedUpToEndOfSegment() throws Exception {
+        stopPrimaryAtEndOfSegment();
+        standby.promote();
+
+        assertEquals(new WriteResult.Committed(2), connectClient(getUrl()).write(createCommit(2, "next")));
+    }
+
+    @Test
+    void acceptsSynchronousStandbyWithRestoreCommandThatRestartedBeforePromotion() throws Exception {
+        setSynchronousStandby("first");
+        standby.changeSetting("restore_command", "false");
+        primary.kill();
+        standby.kill();
+        standby.restart();
+        standby.waitUntilTrue("SELECT pg_last_wal_receive_lsn() IS NOT NULL");
+        standby.promote();
+
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
+    }
+
+    /** A standby that has not tried to stream since its start has the state of an archive recovery. */
+    @Test
+    void acceptsSynchronousStandbyThatWasDetachedBeforePromotion() throws Exception {
+        setSynchronousStandby("first");
+        standby.changeSetting("restore_command", "false");
+        standby.changeSetting("primary_conninfo", "");
+        standby.kill();
+        promoteStandby(standby);
+
+        KnownIssue.expectFailure("recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl())));
+    }
+
+    /** Leaves the standby with a restore_command, and with the WAL that an archive would have. */
+    private void stopPrimaryAtEndOfSegment() throws Exception {
+        setSynchronousStandby("first");
+        store.close();
+        standby.changeSetting("restore_command", "false");
+        // Background processes of the primary can write WAL between the switch and the kill.
+        while (true) {
+            long segmentEnd = queryLong(primary, "SELECT ceil((pg_switch_wal() - '0/0') / " + SEGMENT_BYTES + ")")
+                    * SEGMENT_BYTES;
+            standby.waitUntilTrue("SELECT pg_last_wal_receive_lsn() - '0/0' >= " + segmentEnd);
+            primary.kill();
+            standby.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver WHERE status = 'streaming'");
+            if (queryLong(standby, "SELECT pg_last_wal_receive_lsn() - '0/0'") == segmentEnd) return;
+            primary.restart();
+        }
+    }
+
+    private static long queryLong(LocalPostgres server, String sql) throws SQLException {
+        try (Connection connection = server.openConnection("postgres")) {
+            return Schema.queryLong(connection.createStatement(), sql);
+        }
     }
 
     private void setSynchronousStandby(String name) throws Exception {

@@ -1,5 +1,6 @@
 package io.fenceq.store.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,6 +19,21 @@ class DatabaseUrlTest {
 
         assertEquals("jdbc:postgresql://127.0.0.1:1,[::1]:2/tasks", url.toString());
         assertTrue(url.hasPassword());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "requireAuth=!password,!md5",
+                "requireAuth=scram-sha-256,%20none",
+                "loginTimeout=7.5",
+                "protocolVersion=3.2",
+                "targetServerType=master",
+                "user=team%3Abroker@example",
+                "password=a:b;password=c"
+            })
+    void acceptsValidParameter(String parameter) {
+        assertDoesNotThrow(() -> DatabaseUrl.parse("jdbc:postgresql://localhost/tasks?" + parameter));
     }
 
     @ParameterizedTest
@@ -53,6 +69,14 @@ class DatabaseUrlTest {
                 "jdbc:postgresql://localhost/tasks?connectTimeout=2;password=secret",
                 "jdbc:postgresql://localhost/tasks?targetServerType=any",
                 "jdbc:postgresql://localhost/tasks?acceptAsynchronousStandbys=yes",
+                "jdbc:postgresql://localhost/tasks?user=a?password=secret",
+                "jdbc:postgresql://localhost/tasks?user=a;password=secret",
+                "jdbc:postgresql://localhost/tasks?user=a%26password%3Dsecret",
+                "jdbc:postgresql://localhost/tasks?user=a:secret",
+                "jdbc:postgresql://localhost/tasks?user=a;pwd=secret",
+                "jdbc:postgresql://localhost/tasks?sslrootcert=ca.pem;password=secret",
+                "jdbc:postgresql://localhost/tasks?requireAuth=md5,secret",
+                "jdbc:postgresql://localhost/tasks?loginTimeout=7s",
                 "jdbc:mysql://localhost/tasks?password=secret"
             })
     void refusesMalformedUrlWithoutQuotingIt(String url) {

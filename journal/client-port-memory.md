@@ -16,7 +16,7 @@ one, so sizes are compared in units of 128 KiB.
 The first version still ran out of memory under a flood of reflection calls, whose responses waited uncounted in the event loop's queue. 200,000
 health calls at once also kept the threads from valid requests for over 10 s, so `ReadThrottle` limits the time that such connections get.
 150,000 unread streams with a valid token also exhausted the heap, so streams have a limit, and each unsent message counts its objects.
-In one run of that flood afterwards, the broker kept running but still answered nothing 40 s after the flood had ended. That cause is not isolated.
+That was not enough; see [unread-stream-flood.md](unread-stream-flood.md).
 
 **Cost.** A few atomic updates per unary call (not measured). An HTTP/1 request may have 128 header fields. Object sizes are estimates, and an
 authenticated connection's decoder can keep the rest of one read uncounted.

@@ -13,7 +13,6 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.store.memory.InMemoryCluster;
-import io.fenceq.store.testing.KnownIssue;
 import io.grpc.CallOptions;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
@@ -130,8 +129,7 @@ class FlowControlTest {
             } while (header.getInt(5) != lastStreamId);
 
             boolean isRefused = new Http2Flags(header.getUnsignedByte(4)).endOfStream();
-            KnownIssue.expectFailure(
-                    "the last stream was accepted", () -> assertTrue(isRefused, "the last stream was accepted"));
+            assertTrue(isRefused, "the last stream was accepted");
             waitUntil(() -> broker.readMetric("fenceq_client_streams") <= 1);
             new TestStream(broker.openChannel()).startReading().waitForFrame(frame -> frame.hasBroker());
         }

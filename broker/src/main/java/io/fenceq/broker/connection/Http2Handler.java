@@ -56,6 +56,8 @@ final class Http2Handler extends Http2ConnectionHandler {
     @Override
     public void handlerAdded(ChannelHandlerContext context) throws Exception {
         super.handlerAdded(context);
+        // Netty would keep the streams until a queued task runs, while their budget is already given to other calls.
+        context.channel().closeFuture().addListener(closed -> connection().close(context.voidPromise()));
         decoder()
                 .flowController()
                 .incrementWindowSize(

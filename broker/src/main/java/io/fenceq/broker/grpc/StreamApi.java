@@ -9,6 +9,7 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves the gRPC method OpenStream, and keeps the open streams. */
 public final class StreamApi {
@@ -18,6 +19,10 @@ public final class StreamApi {
     private static final int STREAM_BYTES = 4 << 10;
 
     private final Set<GrpcStream> streams = ConcurrentHashMap.newKeySet();
+
+    /** Includes the ended streams, which a gateway drops only in a later task. */
+    private final AtomicInteger retainedStreamCount = new AtomicInteger();
+
     private final GatewayAccess gatewayAccess;
     private final MemoryBudget outputBudget;
 
@@ -27,9 +32,8 @@ public final class StreamApi {
     }
 
     public void serveStream(Exchange exchange) {
-        // Eviction alone is too late for a burst, because a gateway drops an ended stream only in a later task.
         long maxStreamCount = outputBudget.getLimitBytes() / STREAM_BYTES;
-        if (streams.size() >= maxStreamCount) {
+        if (retainedStreamCount.get() >= maxStreamCount) {
             throw new ApiException(Problems.create(
                     ErrorCode.OVERLOADED, "the broker has its limit of " + maxStreamCount + " streams"));
         }
@@ -37,7 +41,11 @@ public final class StreamApi {
                 GrpcResponses.requireGrpcExchange(exchange), exchange.connection.inputBudget, outputBudget);
         var stream = new GrpcStream(exchange, call, gatewayAccess);
         streams.add(stream);
-        exchange.addEndListener(() -> streams.remove(stream));
+        retainedStreamCount.incrementAndGet();
+        exchange.addEndListener(() -> {
+            streams.remove(stream);
+            gatewayAccess.getGatewayLoop(exchange).execute(retainedStreamCount::decrementAndGet);
+        });
         exchange.addHeldBytes(STREAM_BYTES);
         exchange.disableTimeout();
         stream.start();

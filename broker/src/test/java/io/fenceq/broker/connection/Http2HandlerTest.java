@@ -11,7 +11,6 @@ import io.fenceq.broker.grpc.GrpcMetaServices;
 import io.fenceq.broker.http.CallerClass;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpResponses;
-import io.fenceq.store.testing.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -177,7 +176,7 @@ class Http2HandlerTest {
         connection.channel.closeFuture().addListener(closed -> retainedCount.set(streams.numActiveStreams()));
         exchange.connection.abort();
 
-        KnownIssue.expectFailure("retained streams", () -> assertEquals(0, retainedCount.get(), "retained streams"));
+        assertEquals(0, retainedCount.get(), "retained streams");
     }
 
     @Test

@@ -8,7 +8,6 @@ import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.Member;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,9 +38,7 @@ class OwnerLinkTest {
             listeners.get(0).onBytesReceived();
             broker.advanceMillis(300);
         }
-        KnownIssue.expectFailure(
-                "the link closed while bytes arrived",
-                () -> assertFalse(isLinkClosed, "the link closed while bytes arrived"));
+        assertFalse(isLinkClosed, "the link closed while bytes arrived");
 
         broker.advanceMillis(2_500);
         assertTrue(isLinkClosed);

@@ -258,6 +258,9 @@ public final class Connection {
     }
 
     private final class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
+        /** Whether the current read has completed a frame. The first one has completed the handshake. */
+        private boolean hasReadFrame = true;
+
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
             try {
@@ -269,7 +272,14 @@ public final class Connection {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            hasReadFrame = true;
             if (!isClosed) listener.onFrame(Connection.this, frame);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (!hasReadFrame && !isClosed) listener.onBytesReceived(Connection.this);
+            hasReadFrame = false;
         }
 
         @Override

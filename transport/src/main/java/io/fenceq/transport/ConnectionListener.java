@@ -7,6 +7,9 @@ public interface ConnectionListener {
     /** The handshake succeeded. Precedes every frame. */
     default void onOpen(Connection connection) {}
 
+    /** A read from the socket completed no frame. The peer is alive, but a large frame can take long on a slow link. */
+    default void onBytesReceived(Connection connection) {}
+
     /** {@code frame} holds one body and is released when this method returns, unless the listener retains it. */
     void onFrame(Connection connection, ByteBuf frame);
 

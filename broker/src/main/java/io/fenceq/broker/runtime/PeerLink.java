@@ -83,6 +83,12 @@ public final class PeerLink<I, O extends MessageLite> implements Link<O>, Connec
     }
 
     @Override
+    public void onBytesReceived(Connection source) {
+        LinkListener<I> receiver = listener;
+        if (receiver != null) roleLoop.runInRole(receiver::onBytesReceived);
+    }
+
+    @Override
     public void onFrame(Connection source, ByteBuf body) {
         LinkListener<I> receiver = listener;
         if (receiver == null) return;

@@ -103,6 +103,11 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     }
 
     @Override
+    public void onBytesReceived() {
+        silentCheckCount = 0;
+    }
+
+    @Override
     public void onFrame(OwnerFrame frame) {
         if (!hasReceivedFrame) router.failures.recordFirstFrame(incarnation);
         hasReceivedFrame = true;

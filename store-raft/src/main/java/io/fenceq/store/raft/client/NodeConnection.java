@@ -191,6 +191,11 @@ final class NodeConnection implements ConnectionListener {
     }
 
     @Override
+    public void onBytesReceived(Connection source) {
+        idleMillis = 0;
+    }
+
+    @Override
     public void onFrame(Connection source, ByteBuf frame) {
         idleMillis = 0;
         byte type = frame.readByte();

@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.client;
 
 import io.fenceq.store.raft.IncompleteFrameServer;
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
 import io.fenceq.transport.TransportSecurity;
@@ -22,12 +21,10 @@ class NodeConnectionTest {
             var handshake = new Handshake(Purpose.STORE_CLIENT, 0, 1, "broker");
             var node = new NodeConnection(
                     server.clientLoop, TransportSecurity.PLAINTEXT, server.getAddress(), handshake, listener);
-            KnownIssue.expectFailure(
-                    "timed out while bytes arrived",
-                    () -> server.assertTimesOutOnlyWithoutBytes(() -> {
-                        node.tick();
-                        return node.describeCondition().contains("no reply");
-                    }));
+            server.assertTimesOutOnlyWithoutBytes(() -> {
+                node.tick();
+                return node.describeCondition().contains("no reply");
+            });
         }
     }
 }

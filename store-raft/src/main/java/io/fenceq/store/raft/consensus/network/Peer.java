@@ -133,6 +133,11 @@ public final class Peer implements ConnectionListener {
     }
 
     @Override
+    public void onBytesReceived(Connection source) {
+        silentTicks = 0;
+    }
+
+    @Override
     public void onFrame(Connection openConnection, ByteBuf frame) {
         Envelope response = network.decodeFrame(frame);
         silentTicks = 0;

@@ -5,7 +5,6 @@ import io.fenceq.store.raft.consensus.ConsensusOptions;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.node.NodeIdentity;
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.TransportSecurity;
 import java.nio.file.Path;
 import java.util.Map;
@@ -22,12 +21,10 @@ class PeerTest {
                     0, options, null, new NodeIdentity(options, new Disk()), server.clientLoop, null, null);
             // The server echoes the handshake, so the peer has this node's name.
             var peer = new Peer(new PeerNetwork(context, null, null, null), "a", server.getAddress());
-            KnownIssue.expectFailure(
-                    "timed out while bytes arrived",
-                    () -> server.assertTimesOutOnlyWithoutBytes(() -> {
-                        peer.maintainConnection();
-                        return peer.isUnreachable();
-                    }));
+            server.assertTimesOutOnlyWithoutBytes(() -> {
+                peer.maintainConnection();
+                return peer.isUnreachable();
+            });
         }
     }
 }

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { resolveClientOptions, resolveWorkerOptions } from "../dist/options.js";
 import { Producer } from "../dist/producer.js";
-import { createProblem } from "../dist/protocol.js";
+import { createProblem, ServerFrame } from "../dist/protocol.js";
 import { WorkerSession } from "../dist/worker-session.js";
 import { createManualClock, ScriptedBrokers } from "./scripted-brokers.js";
 
@@ -196,4 +196,61 @@ test("failed batches that share a task can be repeated in their original order",
   void enqueueBatch("charge");
   await brokers.advanceTime();
   assert.equal(stream.requests.at(-1).getTask?.taskKey, "fee");
+});
+
+test("known issue: a shutdown awaits the notices of a slow takeover", async (context) => {
+  const { brokers, session, stream } = await startWorker(context);
+  stream.isSilent = true;
+  session.shutdown();
+  await brokers.advanceTime(1_000);
+  const next = await waitForStream(brokers);
+  assert.notEqual(next, stream);
+  next.deliver({ unsubscribed: true });
+  await brokers.advanceTime(10_000);
+
+  const message = "the stream closed before the notice";
+  await assert.rejects(async () => assert.ok(!next.isClosed, message), { message });
+});
+
+test("known issue: a resumed worker claims no lost hand-out beyond its slots", async (context) => {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const handler = context.mock.fn(() => new Promise(() => {}));
+  const listener = { onConnected() {}, onTerminated() {} };
+  new WorkerSession(SETTINGS, brokers.openLink, ["q"], resolveWorkerOptions({ concurrency: 1 }), handler, listener);
+  (await brokers.advanceTime(200)).isSilent = true;
+  const next = await brokers.advanceTime(1_000);
+  assert.ok(next.frames.some((frame) => frame.subscription?.resumed));
+  if (next.frames.some((frame) => frame.credits > 0))
+    next.deliver({ tasks: [{ taskId: "2", leaseMillis: 9_000, workerDeadlineMillis: 9_000 }] });
+  next.deliver(NOTICE_FRAME);
+  await brokers.advanceTime();
+
+  const heldCount = handler.mock.callCount() + next.requests.filter((request) => request.extendLease).length;
+  await assert.rejects(async () => assert.ok(heldCount <= 1, `heldCount=${heldCount}`), { message: "heldCount=2" });
+});
+
+test("known issue: a replay that starts before the connection to a restored cluster keeps its order", async (context) => {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  let clusterId = "1";
+  const producer = new Producer(SETTINGS, (address, listener) => {
+    queueMicrotask(() => listener.onFrame(ServerFrame.create({ clusterId })));
+    return brokers.openLink(address, listener);
+  });
+  const enqueueTask = (taskKey) =>
+    void producer.enqueueTask("q", { taskKey, orderingKey: "k", payload: "" }).catch(() => {});
+  enqueueTask("refund");
+  const stream = await brokers.advanceTime(200);
+  stream.respond(stream.requests[0], { problem: createProblem("PERMISSION_DENIED", "") });
+  await brokers.advanceTime();
+  stream.isSilent = true;
+  clusterId = "2";
+  ["charge", "refund"].forEach(enqueueTask);
+  const next = await brokers.advanceTime(1_500);
+  assert.notEqual(next, stream);
+
+  const firstTasks = next.requests.map((request) => request.enqueueTask ?? request.enqueueTasks?.tasks[0]);
+  const message = "refund was sent before charge";
+  await assert.rejects(async () => assert.ok(!firstTasks.some((task) => task?.taskKey === "refund"), message), {
+    message,
+  });
 });

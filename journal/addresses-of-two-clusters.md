@@ -18,3 +18,4 @@ an address later answers for another cluster would let a reused address stop eve
 **Cost.** A silent store node delays the start of a broker or backup by 5 s; one that refuses the connection does not. No format or protocol changes.
 
 **Test.** `ReplicaSetsTest`: `refusesAddressesOfTwoClusters`, `neitherExportsNorBindsForeignSet` and `takesNoSnapshotFromAnotherClusterAtReplicaAddress`.
+`refusesForeignClusterWhileOwnClusterIsDown` is an expected failure. `StoreVerifyCommandTest` covers `store verify`.

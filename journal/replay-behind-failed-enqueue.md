@@ -16,3 +16,5 @@ bound. A replay that starts before the client has reached the new cluster, or th
 
 **Test.** `ProducerTest.refusesReplayOfSuspendedKeyInRestoredClusterUntilResume`; `producer.test.js`. The tester's script assumes success,
 so a copy of it requires the refusal, resumes, and then checks the order.
+Expected failures: `ProducerTest.keepsOrderOfReplayThatStartsBeforeConnectionToRestoredCluster` and
+`DataLossHistoryTest.commitsNoFailedEnqueueAheadOfReplayAfterRecovery`.

@@ -15,3 +15,4 @@ than these waits still leaves the task to its lease: the protocol has no end of 
 
 **Test.** `WorkerSessionTest.shutdownInOutageAwaitsNextStreamAndItsNotices` and `shutdownAfterSilentStreamAwaitsNoticesOfNextOwner`;
 `slow-links.test.js`.
+`WorkerSessionTest.shutdownAwaitsNoticesOfSlowTakeover` is an expected failure.

@@ -10,4 +10,4 @@ closed its link to an owner after 2 s, a replica its link to a peer after 3 s, a
 **Cost.** No protocol change. A peer that keeps sending slowly keeps its link. A sender still gets no sign of life while its own large frame is in
 transit, because its ping waits behind that frame.
 
-**Tests.** `OwnerLinkTest`, `PeerTest` and `NodeConnectionTest`.
+**Tests.** `OwnerLinkTest`, `PeerTest` and `NodeConnectionTest`, whose `staysOpenWhileServerReadsLargeFrame` is an expected failure.

@@ -15,4 +15,4 @@ attempt is left out.
 
 **Cost.** One more commit for a receive that both moves and returns messages.
 
-**Test.** `SqsDeadLetterTest` shows the first two. The third needs a cut link between brokers, and was checked only on real processes.
+**Test.** `SqsDeadLetterTest` shows the first two. `SqsSlowMoveTest` shows the third.

@@ -14,3 +14,4 @@ hand-outs, and releases the excess after 1 s: waiting for the notices would dela
 
 **Test.** `WorkerSessionTest.keepsStreamAndClaimWhileBytesOfLargeFrameArrive` and `releasesTaskWhoseClaimsNeverReturn`;
 `slow-links.test.js`. `FenceqClientTest` and `grpc-link.test.js` check the real links.
+`WorkerSessionTest.claimsNoLostHandOutBeyondItsSlotsAfterResuming` is an expected failure.

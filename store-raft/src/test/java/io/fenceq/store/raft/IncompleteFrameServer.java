@@ -33,10 +33,7 @@ public final class IncompleteFrameServer implements AutoCloseable {
 
     /** {@code runTick} connects at its first call, and returns whether the client has timed out. */
     public void assertTimesOutOnlyWithoutBytes(Callable<Boolean> runTick) throws Exception {
-        assertFalse(clientLoop.submit(runTick).get());
-        try (Socket socket = server.accept()) {
-            socket.setTcpNoDelay(true);
-            socket.getOutputStream().write(Handshake.readFrame(socket.getInputStream()));
+        try (Socket socket = acceptClient(runTick)) {
             socket.getOutputStream().write(Ints.toByteArray(TICK_COUNT + 1));
             for (int index = 0; index < TICK_COUNT; index++) {
                 socket.getOutputStream().write(0);
@@ -46,6 +43,15 @@ public final class IncompleteFrameServer implements AutoCloseable {
             for (int index = 0; !clientLoop.submit(runTick).get(); index++)
                 assertTrue(index < TICK_COUNT, "no timeout after " + TICK_COUNT + " silent ticks");
         }
+    }
+
+    /** Runs the first tick, and returns the server's socket after the handshake. */
+    public Socket acceptClient(Callable<Boolean> runTick) throws Exception {
+        assertFalse(clientLoop.submit(runTick).get());
+        Socket socket = server.accept();
+        socket.setTcpNoDelay(true);
+        socket.getOutputStream().write(Handshake.readFrame(socket.getInputStream()));
+        return socket;
     }
 
     @Override

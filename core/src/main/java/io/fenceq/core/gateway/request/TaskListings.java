@@ -113,8 +113,8 @@ public final class TaskListings {
                     (index, onResponse) -> {
                         int shard = route.getShard(position.getPartition() + index);
                         router.send(call, snapshot.toBuilder().setShard(shard), response -> {
-                            if (response.getIsSnapshotStored() || !query.hasMoveId()) onResponse.accept(response);
-                            else TaskPageScan.failOnOldOwner(call, shard);
+                            if (response.getIsSnapshotStored()) onResponse.accept(response);
+                            else call.failOnOldOwner(shard);
                         });
                     },
                     responses -> onPosition.accept(route, position.build()));

@@ -8,7 +8,6 @@ import io.fenceq.core.proto.ScanTasks;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.TaskPageToken;
-import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListTasksResponse;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
@@ -65,11 +64,6 @@ final class TaskPageScan {
         this.onPage = onPage;
     }
 
-    static void failOnOldOwner(Call call, int shard) {
-        call.fail(
-                ErrorCode.UNAVAILABLE, "the owner of shard " + shard + " runs release 0.4.0; this repair needs 0.4.1");
-    }
-
     void scanFrom(TaskPageToken position) {
         var scan = query.toBuilder()
                 .setPageSize(query.getPageSize() - tasks.size())
@@ -86,7 +80,7 @@ final class TaskPageScan {
         directory.callPartition(call, List.of(route.name()), request, retry, response -> {
             if (response.hasMoveId() == query.hasMoveId() && response.hasAfterDueMillis() == query.hasAfterDueMillis())
                 addResponse(position, response);
-            else failOnOldOwner(call, shard);
+            else call.failOnOldOwner(shard);
         });
     }
 

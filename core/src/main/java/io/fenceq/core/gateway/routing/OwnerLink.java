@@ -13,6 +13,7 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -88,6 +89,10 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     }
 
     void sendSubrequest(Router.Subrequest subrequest) {
+        if (!hasOwnerClock && isConditionalRepair(subrequest.request)) {
+            subrequest.call.failOnOldOwner(subrequest.request.getShard());
+            return;
+        }
         // A refusal cannot say "not applied" of a subrequest in doubt, and its retry is likely to be a cheap duplicate.
         Response refusal = subrequest.call.isInDoubt ? null : acquirePermits(subrequest.request);
         if (refusal != null) {
@@ -168,6 +173,16 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (isIdle && silentCheckCount == 0 && ++idleCheckCount < IDLE_CHECKS_BEFORE_PING) return;
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount == SILENT_CHECKS_BEFORE_CLOSE) close();
+    }
+
+    /** Returns whether {@code request} is a repair with a condition that an owner of 0.4.0 would ignore. */
+    private static boolean isConditionalRepair(ShardRequest request) {
+        RepairTaskRequest repair = request.getRequest().getRepairTask();
+        return request.hasSelection()
+                || repair.hasExpectedAttempt()
+                || repair.hasExpectedScheduleAt()
+                || repair.hasExpectedSuccessorCount()
+                || repair.hasMaxSuccessorId();
     }
 
     private @Nullable Response acquirePermits(ShardRequest request) {

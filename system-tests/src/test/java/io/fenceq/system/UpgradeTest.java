@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
-import io.fenceq.cli.backup.BackupCommand;
 import io.fenceq.cli.backup.BackupRestorer;
 import io.fenceq.cli.backup.BackupSummary;
 import io.fenceq.cli.backup.BlockingWriter;
@@ -215,7 +214,8 @@ class UpgradeTest {
 
     private void assertRestoreFails(byte[] content, String expectedText) throws Exception {
         Path file = Files.write(directory.resolve("changed"), content);
-        int shardCount = BackupCommand.readShardCount(directory.resolve(FormatFixture.BACKUP_FILE_NAME));
+        // The verification precedes the comparison of the shard counts.
+        int shardCount = 2;
         var cluster = new InMemoryCluster(shardCount);
         var failure = assertThrows(
                 IOException.class,

@@ -13,6 +13,8 @@ import io.fenceq.simulation.cluster.SimulatedBroker;
 import io.fenceq.store.ReadOperation;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A poll returns nothing only if no task was ready. */
 class EmptyPollScenarioTest {
@@ -100,6 +102,33 @@ class EmptyPollScenarioTest {
         assertEquals(
                 ErrorCode.UNAVAILABLE,
                 scenario.call(operator, Scenario.createPoll()).getProblem().getCode());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 8})
+    void returnsTheTaskOrAProblemDuringAStoreOutage(int outageSeconds) {
+        cacheRouteAtAllGateways(operator);
+        scenario.enqueueTask("a", "task");
+        scenario.store.setGroupAvailable(0, false);
+        var poll = scenario.submit(operator, Scenario.createPoll());
+        scenario.scheduler.runFor(outageSeconds * SECOND);
+        scenario.store.setGroupAvailable(0, true);
+        Response response = scenario.await(poll);
+        if (outageSeconds < 5) assertEquals(1, response.getLeaseTasks().getTasksCount());
+        else assertEquals(ErrorCode.UNAVAILABLE, response.getProblem().getCode());
+    }
+
+    @Test
+    void awaitsTheNextOwnerAfterASlowPullHasFailed() {
+        deleteQueue();
+        createQueueAt(consumer);
+        cacheRouteAtAllGateways(operator);
+        scenario.enqueueTask("a", "task");
+        scenario.holdWritesOf(consumer);
+        var poll = scenario.submit(operator, Scenario.createPoll());
+        scenario.scheduler.runFor(3 * SECOND / 2);
+        consumer.getNode().kill();
+        assertEquals(1, scenario.await(poll).getLeaseTasks().getTasksCount());
     }
 
     /** Each call goes to a gateway that the seed selects. */

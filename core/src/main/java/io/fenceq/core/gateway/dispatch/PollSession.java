@@ -9,9 +9,12 @@ import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.protocol.IdempotencyKeys;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeaseNotice;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Problem;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +64,7 @@ final class PollSession extends Session {
     private long remainingBytes = MAX_RESPONSE_BYTES;
     private int productivePullCount;
     private boolean hasSentProbes;
+    private boolean hasVisitedOwners;
     private boolean hasRecalledPull;
     private boolean mayHaveLostHandOut;
     private boolean isFinished;
@@ -122,14 +126,10 @@ final class PollSession extends Session {
         if (!hasSentProbes && nowNanos >= waitDeadlineNanos && tasks.isEmpty()) {
             sendProbes();
         }
-        boolean hasVisitedOwners = nowNanos >= waitDeadlineNanos
+        hasVisitedOwners = nowNanos >= waitDeadlineNanos
                 && !pool.hasAnnouncedTasks()
                 && (tasks.isEmpty() ? pulls.isEmpty() && probes.checkComplete() : probes.areAnswered());
-        // A poll that would fail waits as long as any other request.
-        boolean isDone = hasVisitedOwners
-                || nowNanos
-                        >= probeDeadlineNanos
-                                + (tasks.isEmpty() && probes.findProblem() != null ? PULL_TIMEOUT_NANOS : 0);
+        boolean isDone = hasVisitedOwners || nowNanos >= getSearchDeadlineNanos();
         long pullDeadlineNanos = Math.min(returnDeadlineNanos, probeDeadlineNanos + PULL_TIMEOUT_NANOS);
         if (pulls.isEmpty() ? isDone : nowNanos >= pullDeadlineNanos) {
             finish();
@@ -147,6 +147,19 @@ final class PollSession extends Session {
             pool.watchPoll(this);
             timer.scheduleBy(nowNanos < probeDeadlineNanos ? probeDeadlineNanos : pullDeadlineNanos);
         }
+    }
+
+    /** A poll without tasks fails at this deadline, so it waits as long as any other request. */
+    private long getSearchDeadlineNanos() {
+        return probeDeadlineNanos + (tasks.isEmpty() ? PULL_TIMEOUT_NANOS : 0);
+    }
+
+    /** Returns why the finished poll must not return an empty result, or null if it may. */
+    @Nullable
+    Problem findProblem() {
+        Problem problem = probes.findProblem();
+        if (problem != null || hasVisitedOwners) return problem;
+        return Problems.create(ErrorCode.UNAVAILABLE, "the poll's queues had ready tasks, but none was leased in time");
     }
 
     void finish() {
@@ -214,7 +227,7 @@ final class PollSession extends Session {
         if (remainingTasks == 0
                 || remainingBytes <= 0
                 || productivePullCount == (mayWait ? 1 : MAX_PRODUCTIVE_PULLS)
-                || getNanos() >= probeDeadlineNanos) {
+                || getNanos() >= getSearchDeadlineNanos()) {
             finish();
         } else {
             offerCredits();

@@ -194,7 +194,7 @@ public final class Polls {
             exchange.receipts = tasks.stream().map(LeasedTask::getReceipt).toList();
             retainPoll(POLL_BYTES + taskBytes, () -> exchangesByKey.remove(key, exchange));
         }
-        Problem problem = tasks.isEmpty() ? session.probes.findProblem() : null;
+        Problem problem = tasks.isEmpty() ? session.findProblem() : null;
         answer(
                 exchange,
                 problem == null

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.common.Receipt;
+import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateCopyTest {
     private static final String ENQUEUE =
             "enqueue_task {queue: 'payouts' ordering_key: 'a' task_key: 'payout' payload: 'payload of payout'}";
+    private static final String REPLACEMENT = "lease_millis: 60000 allow_shortening: true request_id: 'first'";
     private static final String POLL = "lease_tasks {queues: 'payouts' request_id: 'poll-1'}";
 
     private final SingleBroker broker = new SingleBroker();
@@ -62,6 +65,56 @@ class LateCopyTest {
         extendLease(task, "lease_millis: 9000 allow_shortening: true");
         extendLease(task, "lease_millis: 3000 allow_shortening: true");
         assertLeaseEndsAfter(3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "release_task {receipt: '%s' keep_receipt: true}",
+                "extend_lease {receipt: '%s' lease_millis: 100 allow_shortening: true}"
+            })
+    void copyOfAnExtensionDoesNotUndoALaterChange(String laterChange) {
+        LeasedTask task = broker.leaseTask("payout");
+        extendLease(task, REPLACEMENT);
+        broker.call(laterChange.formatted(task.getReceipt()));
+        extendLease(task, REPLACEMENT);
+        broker.advanceMillis(200);
+        assertEquals(1, broker.leaseTasks().size());
+    }
+
+    @Test
+    void retryOfTheLatestExtensionCountsFromTheRetry() {
+        LeasedTask task = broker.leaseTask("payout");
+        extendLease(task, REPLACEMENT);
+        broker.advanceMillis(5_000);
+        extendLease(task, REPLACEMENT);
+        assertLeaseEndsAfter(60_000);
+    }
+
+    @Test
+    void repeatedReleaseThatKeepsItsReceiptSucceedsAfterATakeover() {
+        String release = "release_task {receipt: '%s' keep_receipt: true request_id: 'release'}"
+                .formatted(broker.leaseTask("payout").getReceipt());
+        broker.call(release);
+        broker.restart();
+        broker.call(release);
+        assertEquals(2, broker.leaseTask("payout").getAttempt());
+    }
+
+    @Test
+    void extensionFromAGatewayOfThePreviousReleaseReplacesTheDeadline() {
+        LeasedTask task = broker.leaseTask("payout");
+        extendLease(task, "lease_millis: 60000");
+        var request = ShardRequest.newBuilder()
+                .setShard(Receipt.parse(task.getReceipt()).shard())
+                .addCallIds(1);
+        request.getRequestBuilder()
+                .getExtendLeaseBuilder()
+                .setReceipt(task.getReceipt())
+                .setLeaseMillis(100);
+        assertTrue(broker.callOwner(request).getResponse().hasExtendLease());
+        broker.advanceMillis(200);
+        assertEquals(1, broker.leaseTasks().size());
     }
 
     @Test

@@ -96,8 +96,11 @@ final class ReceiptActions {
             SqsCall call, String receipt, Function<String, Request.Builder> createRequest) {
         return call.submitRequest(createRequest.apply(receipt)).thenCompose(response -> {
             if (response.getProblem().getCode() != ErrorCode.STALE_EPOCH) return completedFuture(response);
+            // Without confirm_only, this would restore a lease that a concurrent copy of a release has ended.
             return call.submitRequest(Request.newBuilder()
-                            .setExtendLease(ExtendLeaseRequest.newBuilder().setReceipt(receipt)))
+                            .setExtendLease(ExtendLeaseRequest.newBuilder()
+                                    .setReceipt(receipt)
+                                    .setConfirmOnly(true)))
                     .thenCompose(exchange -> {
                         if (exchange.getProblem().getRetryable()) return completedFuture(exchange);
                         // If a concurrent repeat has ended the attempt, the old receipt now gets that outcome.

@@ -141,10 +141,14 @@ public final class TaskLifecycle implements DeadlineHandler {
         setState(task, TaskState.LEASED, Math.max(currentMillis, toDeadline(leaseMillis)));
     }
 
-    /** Like {@link #extendLease}, but the first copy of {@code extensionId} also lowers the deadline. */
+    /**
+     * Like {@link #extendLease}, but the first copy of {@code extensionId} also lowers the deadline, and a copy that follows
+     * a later ID changes nothing.
+     */
     public void replaceLease(TaskRow task, long leaseMillis, long extensionId) {
         if (addExtensionId(task, extensionId)) setState(task, TaskState.LEASED, toDeadline(leaseMillis));
-        else extendLease(task, leaseMillis);
+        else if (task.record.extensionIds.indexOf(extensionId) == task.record.extensionIds.size() - 1)
+            extendLease(task, leaseMillis);
     }
 
     /** The first copy of {@code extensionId} ends the lease. The attempt stays open until the next begins. */

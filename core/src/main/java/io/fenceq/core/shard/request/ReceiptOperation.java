@@ -85,6 +85,8 @@ final class ReceiptOperation extends RequestOperation {
                     .setExtendLease(ExtendLeaseResponse.newBuilder().setReceipt(task.formatReceipt())));
         } else if (clientRequest.hasExtendLease()) {
             extendLease(task, clientRequest.getExtendLease());
+        } else if (isRepeatedLeaseRelease(task)) {
+            replyWithOutcome(true);
         } else if (receipt.tenureEpoch() < shard.tenure.getTenureEpoch()) {
             rejectStale(
                     ErrorCode.STALE_EPOCH, "is from an earlier owner; extend the lease to exchange it, then repeat");
@@ -117,6 +119,12 @@ final class ReceiptOperation extends RequestOperation {
             rejectStale(
                     ErrorCode.STALE_ATTEMPT, "is superseded by taskId=" + task.taskId + ", attempt=" + task.attempt);
         }
+    }
+
+    private boolean isRepeatedLeaseRelease(TaskRow task) {
+        ReleaseTaskRequest release = clientRequest.getReleaseTask();
+        return release.getKeepReceipt()
+                && task.record.extensionIds.contains(computeExtensionId(release.getRequestIdBytes()));
     }
 
     private boolean hasNextStep() {
@@ -211,9 +219,10 @@ final class ReceiptOperation extends RequestOperation {
         if (isWaiting()) return;
         if (!extension.getReturnTask()) shard.lifecycle.setAttemptConfirmed(task, true);
         long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
-        if (extension.getAllowShortening())
+        if (allowsShortening(extension))
             shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension.getRequestIdBytes()));
-        else shard.lifecycle.extendLease(task, leaseMillis);
+        // A hand-out needs its lease even if it is a copy that replaceLease ignores.
+        if (!allowsShortening(extension) || extension.getReturnTask()) shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.formatReceipt())
                 .setLeaseMillis(leaseMillis);
@@ -222,6 +231,12 @@ final class ReceiptOperation extends RequestOperation {
         if (task.body != null)
             shard.tenure.afterCommit(() -> task.releaseBodyIfLeased(receipt.taskId(), receipt.attempt()));
         replyAfterCommit(Response.newBuilder().setExtendLease(response));
+    }
+
+    /** A gateway of 0.4.0, which has no call_id_prefix, sends ChangeMessageVisibility without allow_shortening. */
+    private boolean allowsShortening(ExtendLeaseRequest extension) {
+        return extension.getAllowShortening()
+                || (request.getCallIdPrefix() == 0 && extension.hasLeaseMillis() && !extension.getReturnTask());
     }
 
     /** Returns whether the attempt may be handed out again. Otherwise the operation is waiting or has been answered. */

@@ -129,8 +129,12 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
             LOG.error("Group {}: {}. This replica is suspect until it has caught up", context.group(), loss);
             votes.markAsSuspect();
         }
+        // Releases up to 0.4.0 saved no term with the state, which has applied the entries of this log.
+        Position stateEntry = state.lastEntry().getTerm() > 0
+                ? state.lastEntry()
+                : getEntryPosition(state.lastEntry().getIndex());
         committedEntry = Stream.of(
-                        state.lastEntry(),
+                        stateEntry,
                         getEntryPosition(getSnapshotIndex()),
                         progress == null ? Positions.ZERO : progress.committedEntry())
                 .filter(entry -> entry.getTerm() > 0 && entry.equals(getEntryPosition(entry.getIndex())))

@@ -148,6 +148,20 @@ final class GroupStorageTest {
         assertEquals(expected, readStatus().getCondition());
     }
 
+    /** Releases up to 0.4.0 saved neither the state's term nor a committed entry. */
+    @Test
+    void derivesTheCommittedEntryFromAStateWithoutATerm() throws IOException {
+        createIntactStorage();
+        try (GroupStorage storage = openStorage()) {
+            for (int term = 2; term <= 3; term++) {
+                storage.getVotes().setTermAndVote(term, "b");
+                appendEntry(storage);
+            }
+        }
+        statePosition = new StatePosition(Positions.of(0, 2), 0);
+        assertEquals(Positions.of(2, 2), readStatus().getCommittedEntry());
+    }
+
     @Test
     void refusesAMarkerOfAnUnknownVersion() throws IOException {
         createIntactStorage();

@@ -5,7 +5,7 @@ Found by an independent tester (a model). As the leader, that replica lacked 100
 **Cause.** Nothing told the abandoned history from the new one.
 
 **Fix.** A recovery continues at a term that is the clock's time in seconds, and the replicas keep that term. A starting replica with an earlier term is suspect, and discards its
-log and state after its survey. If it was already running, it [stops](committed-entry-discarded.md).
+log and state after its survey. If it was already running, it [stops](lost-disk-starts-first.md).
 
 The first version continued at the next multiple of 1,000,000,000. The tester showed that two starts from one backup then reuse a term, with the same loss. A third recovery would also have
 overflowed the 31 bits that a membership version has for the term.

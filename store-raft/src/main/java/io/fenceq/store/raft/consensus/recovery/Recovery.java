@@ -11,10 +11,10 @@ import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -50,6 +50,7 @@ public final class Recovery {
     private final StatusPoller poller;
     private final LongSupplier wallClockMillis;
     private final Runnable onAdmitted;
+    private final long startTerm;
 
     /** The durable progress at the start, as long as no peer has shown it to be stale. */
     private @Nullable Position unchallengedProgress;
@@ -57,7 +58,7 @@ public final class Recovery {
     private Position voteFloor = Positions.ZERO;
     private Position lastSentEntry = Positions.ZERO;
     /** From each peer's last answer, also if it has stopped answering. */
-    private final Map<String, Position> lastEntryByPeer = new HashMap<>();
+    private final Map<String, Position> lastEntryByPeer = new ConcurrentHashMap<>();
     /** The last entry that an intact member currently reports as committed. */
     private volatile Position peerCommittedEntry = Positions.ZERO;
 
@@ -87,6 +88,7 @@ public final class Recovery {
         this.poller = poller;
         this.wallClockMillis = wallClockMillis;
         this.onAdmitted = onAdmitted;
+        startTerm = getOwnTerm();
         unchallengedProgress = isIntact() ? storage.createStatus().getDurableProgress() : null;
     }
 
@@ -109,6 +111,9 @@ public final class Recovery {
 
     /** Even an intact replica can lack a committed entry that it has acknowledged, after a block-level rollback. */
     public boolean canVoteFor(Position candidateLastEntry) {
+        // An entry of a later term can follow a recovery without this disk, which only a peer's status shows.
+        VoteState votes = storage.findVotes();
+        if (lastEntryByPeer.isEmpty() && votes != null && votes.getTerm() < candidateLastEntry.getTerm()) return false;
         return !Positions.isBefore(candidateLastEntry, peerCommittedEntry)
                 && (isIntact() || !Positions.isBefore(candidateLastEntry, voteFloor));
     }
@@ -156,13 +161,22 @@ public final class Recovery {
 
     /** Call it after each tick and each status, once the node belongs to a cluster. An exception must stop the replica. */
     public void evaluateStatuses() throws IOException {
+        // A process that took part in a recovery had answers from its peers before it, and may learn the new term late.
+        boolean isFirstAnswerOfPeer =
+                !lastEntryByPeer.keySet().containsAll(poller.getStatuses().keySet());
+        // A Raft message can raise the term before the first status arrives.
+        long ownTerm = lastEntryByPeer.isEmpty() ? startTerm : getOwnTerm();
         recordPeerEntries();
         VoteState votes = storage.findVotes();
         if (votes != null) {
             checkWitnesses(votes);
-            if (!isAdmitted && votes.isIntact() && predatesRecovery()) {
+            if ((!isAdmitted || isFirstAnswerOfPeer) && votes.isIntact() && predatesRecovery(ownTerm)) {
                 unchallengedProgress = null;
                 votes.markAsSuspect();
+                if (isAdmitted) {
+                    throw new IOException("this directory predates a recovery of group " + group
+                            + "; restart this node to recover it from its peers");
+                }
             }
             votes.proposeMinEpoch(LeaseRecord.deriveEpochFromClock(wallClockMillis.getAsLong()));
             adoptPeerState(votes);
@@ -189,13 +203,16 @@ public final class Recovery {
                         && status.getMembersList().contains(nodeName));
     }
 
-    /** Returns whether the group has continued after a loss without this disk, whose entries it may have replaced. */
-    private boolean predatesRecovery() {
+    private long getOwnTerm() {
         GroupStatus.Builder own = storage.createStatus();
-        long ownTerm = Longs.max(
+        return Longs.max(
                 own.getDurableProgress().getTerm(),
                 own.getLastEntry().getTerm(),
                 own.getStateEntry().getTerm());
+    }
+
+    /** Returns whether the group has continued after a loss without this disk, whose entries it may have replaced. */
+    private boolean predatesRecovery(long ownTerm) {
         return streamIntactMembers()
                 .anyMatch(status -> ownTerm < status.getRecoveryTerm()
                         && status.getRecoveryTerm() < status.getLastEntry().getTerm());
@@ -326,7 +343,7 @@ public final class Recovery {
     private void adoptSurvey(Survey survey) throws IOException {
         GroupStatus own = storage.createStatus().build();
         boolean isDiskObsolete =
-                own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0 && predatesRecovery();
+                own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0 && predatesRecovery(getOwnTerm());
         if (isDiskObsolete) {
             LOG.warn(
                     "Group {}: this directory predates a recovery of the group. Its data is discarded and copied again",

@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
+import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -147,26 +148,12 @@ final class MemberChangesTest {
     @ValueSource(booleans = {false, true})
     void neverElectsTheOutdatedFirstReplicaOfAGroupThatGrewFromOne(boolean isRestoredFromCopy) throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 1, List.of("a"))) {
-            cluster.startReplica("a").host.initializeCluster();
-            Path backup = cluster.createBackup("a");
-            for (String name : List.of("b", "c")) {
-                cluster.assignAddress(name);
-                cluster.startReplica(name);
-            }
-            changeMembers(cluster.getReplica("a"), Set.of("b", "c"), Set.of());
-            cluster.assertNothingLost();
-            TestCluster.NAMES.forEach(cluster::crashReplica);
+            Path backup = growFromOneReplica(cluster);
             Disk.deleteDirectory(cluster.getDataDirectory("a"));
             if (isRestoredFromCopy) TestFiles.copyDirectory(backup, cluster.getDataDirectory("a"));
 
             TestReplica outdated = cluster.startReplica("a");
-            if (isRestoredFromCopy) {
-                waitUntil(
-                        "a leads or waits",
-                        () -> outdated.getLog().isLeader()
-                                || !outdated.host.recoverMajority(false).isEmpty());
-                assertFalse(outdated.getLog().isLeader());
-            }
+            if (isRestoredFromCopy) assertWaitsForOperator(outdated);
             // The others answer the survey of a, but cannot save a vote, so no leader sends it the log.
             CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
             try {
@@ -179,6 +166,16 @@ final class MemberChangesTest {
                 diskRecovery.complete(null);
             }
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void knownIssueNeverElectsACopyOfTheFirstReplicaWhoseOptionsListNoPeer() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1, List.of("a"))) {
+            TestFiles.copyDirectory(growFromOneReplica(cluster), cluster.getDataDirectory("a"));
+            cluster.limitPeers("a", List.of());
+            TestReplica outdated = cluster.startReplica("a");
+            KnownIssue.expectFailure("the outdated replica leads", () -> assertWaitsForOperator(outdated));
         }
     }
 
@@ -229,6 +226,28 @@ final class MemberChangesTest {
             waitUntil("a leads", replica.getLog()::isLeader);
             assertNotEquals(cluster.getReplica("b").host.getClusterId(), replica.host.getClusterId());
         }
+    }
+
+    /** Stops all replicas, and returns a backup of a from before the addition of b and c. */
+    private static Path growFromOneReplica(TestCluster cluster) throws IOException {
+        cluster.startReplica("a").host.initializeCluster();
+        Path backup = cluster.createBackup("a");
+        for (String name : List.of("b", "c")) {
+            cluster.assignAddress(name);
+            cluster.startReplica(name);
+        }
+        changeMembers(cluster.getReplica("a"), Set.of("b", "c"), Set.of());
+        cluster.assertNothingLost();
+        TestCluster.NAMES.forEach(cluster::crashReplica);
+        return backup;
+    }
+
+    private static void assertWaitsForOperator(TestReplica outdated) {
+        waitUntil(
+                "a leads or waits",
+                () -> outdated.getLog().isLeader()
+                        || !outdated.host.recoverMajority(false).isEmpty());
+        assertFalse(outdated.getLog().isLeader(), "the outdated replica leads");
     }
 
     private static void moveReplica(TestCluster cluster, String oldName, String newName) throws IOException {

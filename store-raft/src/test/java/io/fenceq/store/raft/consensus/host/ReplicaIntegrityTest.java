@@ -2,6 +2,7 @@ package io.fenceq.store.raft.consensus.host;
 
 import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
 import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -94,7 +95,7 @@ final class ReplicaIntegrityTest {
             TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
             List<String> outdatedNames = List.of("b", "c");
             // Each election raises the term, which must exceed that of a.
-            long term = Disk.readRecord(cluster.getLogDirectory("a").resolveSibling("vote"), VoteRecord.parser())
+            long term = Disk.readRecord(getVoteFile(cluster, "a"), VoteRecord.parser())
                     .getTerm();
             for (String name : outdatedNames) cluster.startReplica(name);
             for (String leader = cluster.waitForLeader();
@@ -157,6 +158,30 @@ final class ReplicaIntegrityTest {
             Files.move(lostDisk, cluster.getDataDirectory("b"));
             cluster.startReplica("b");
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void stopsOnALostDiskThatStartsBeforeTheRecoveredReplicas() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            restoreLostDiskAfterRecovery(cluster);
+            assertStopsBeforeElection(cluster);
+            cluster.crashReplica("b");
+            cluster.crashReplica("c");
+            assertWaitsForReplicaA(cluster);
+        }
+    }
+
+    /** Replica c has stopped before the status poll from which it would have saved the recovery term. */
+    @Test
+    void knownIssueStopsOnALostDiskWhosePeerLacksTheRecoveryTerm() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            restoreLostDiskAfterRecovery(cluster);
+            Path voteFile = getVoteFile(cluster, "c");
+            VoteRecord vote = Disk.readRecord(voteFile, VoteRecord.parser());
+            new Disk()
+                    .writeRecord(voteFile, vote.toBuilder().clearRecoveryTerm().build());
+            KnownIssue.expectFailure("an incomplete log leads", () -> assertStopsBeforeElection(cluster));
         }
     }
 
@@ -242,6 +267,37 @@ final class ReplicaIntegrityTest {
         cluster.crashReplica("b");
         cluster.crashReplica("a");
         return backup;
+    }
+
+    /** Stops all replicas. Replica b has its disk from before a recovery, and only a has every confirmed command. */
+    private void restoreLostDiskAfterRecovery(TestCluster cluster) throws IOException {
+        cluster.assertNothingLost();
+        TestCluster.NAMES.forEach(cluster::crashReplica);
+        Path lostDisk = Files.move(cluster.getDataDirectory("b"), directory.resolve("lost-disk"));
+        recoverWithoutReplicaA(cluster);
+        waitUntil(
+                "c has saved the recovery term",
+                () -> assertDoesNotThrow(() -> Disk.readRecord(getVoteFile(cluster, "c"), VoteRecord.parser()))
+                                .getRecoveryTerm()
+                        > 0);
+        commitWithoutReplicaC(cluster);
+        Disk.deleteDirectory(cluster.getDataDirectory("b"));
+        Files.move(lostDisk, cluster.getDataDirectory("b"));
+    }
+
+    private static void assertStopsBeforeElection(TestCluster cluster) throws IOException {
+        TestReplica outdated = cluster.startReplica("b");
+        cluster.waitUntilServing("b");
+        cluster.startReplica("c");
+        waitUntil(
+                "b stops or a replica leads",
+                () -> outdated.fatalError.isDone() || cluster.findLeader().isPresent());
+        assertEquals(Optional.empty(), cluster.findLeader(), "an incomplete log leads");
+        assertTrue(String.valueOf(outdated.fatalError.getNow(null)).contains("predates a recovery"));
+    }
+
+    private static Path getVoteFile(TestCluster cluster, String name) {
+        return cluster.getLogDirectory(name).resolveSibling("vote");
     }
 
     private static void recoverWithoutReplicaA(TestCluster cluster) throws IOException {

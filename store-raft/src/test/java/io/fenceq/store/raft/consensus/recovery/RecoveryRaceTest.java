@@ -2,6 +2,7 @@ package io.fenceq.store.raft.consensus.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.Message;
@@ -44,6 +45,25 @@ final class RecoveryRaceTest implements PeerLinks {
         answerPoll(createStatus(10), "b", "c", "b", "c", "b");
         assertEquals(4, disk.votes.getTerm());
         assertEquals("a", disk.votes.getVotedFor());
+    }
+
+    @Test
+    void votesForALogOfALaterTermOnlyAfterAPeersStatus() throws IOException {
+        startWithoutPeers(3);
+        assertTrue(recovery.canVoteFor(Positions.of(3, 10)));
+        assertFalse(recovery.canVoteFor(Positions.of(4, 10)));
+        answerPoll(createStatus(10), "b");
+        assertTrue(recovery.canVoteFor(Positions.of(4, 10)));
+    }
+
+    @Test
+    void detectsARecoveryAfterARaftMessageHasRaisedItsTerm() throws IOException {
+        startWithoutPeers(1);
+        disk.votes.setTermAndVote(4, "");
+        IOException error = assertThrows(
+                IOException.class, () -> answerPoll(createStatus(10).setRecoveryTerm(3), "b"));
+        assertTrue(error.getMessage().contains("predates a recovery"));
+        assertFalse(recovery.isIntact());
     }
 
     @Test
@@ -95,6 +115,16 @@ final class RecoveryRaceTest implements PeerLinks {
             answerPoll(createStatus(10), "c");
         }
         assertTrue(isAdmitted);
+    }
+
+    private void startWithoutPeers(long term) throws IOException {
+        disk.votes.setIntact(true);
+        disk.votes.setTermAndVote(term, "");
+        recovery = createRecovery();
+        while (!isAdmitted) {
+            recovery.onTick(/* hasCluster= */ true);
+            recovery.evaluateStatuses();
+        }
     }
 
     private Recovery createRecovery() {

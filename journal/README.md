@@ -81,36 +81,50 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 
 - [A batch kept the second of two duplicates](batch-keeps-second-duplicate.md)
 - [A batch was split by outdated routes](batch-split-by-cached-routes.md)
+- [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
 - [A broker on a database copy reached the original cluster](database-copy-reached-original-cluster.md)
+- [A broker stayed on a refused former primary](broker-stayed-on-refused-primary.md)
 - [A broker without its writer connection kept its shards](postgres-missing-connection.md)
+- [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)
 - [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
 - [A clock jump ended deduplication windows](clock-jump-ends-deduplication-window.md)
 - [A commit above 32 MiB was resent for ever](oversized-commit.md)
 - [A connection that lost only requests moved after 20 s](connection-that-loses-requests.md)
+- [A copy from before the addition of replicas serves alone (open)](early-copy-of-first-replica.md)
 - [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
 - [A corrupt MANIFEST spread by checkpoint](corrupt-checkpoint-spreads.md)
 - [A database password appeared in errors](password-in-errors.md)
 - [A default isolation level stopped brokers](postgres-default-isolation.md)
+- [A detached synchronous standby is refused](detached-standby-refused.md)
 - [A dialog cancelled successors that it had not counted](dialog-cancels-uncounted-successors.md)
 - [A discarded task key became a task](discarded-task-key-becomes-task.md)
 - [A disconnected broker blocked all starts](postgres-migration-lock.md)
+- [A dry run of a purge never ended](dry-run-of-purge.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
+- [A handler's close() blocked a concurrent close()](close-in-handler.md)
 - [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
+- [A large frame between nodes counted as silence](slow-link-between-nodes.md)
 - [A late copy of an enqueue created a second task](late-enqueue-copy.md)
+- [A late extension hid a released message](late-extension-undoes-release.md)
 - [A late extension shortened a confirmed lease](late-extension-copy.md)
 - [A lease expired before its hand-out was committed](lease-expired-before-hand-out.md)
 - [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
 - [A long gRPC refusal changed its status](grpc-trailer-size.md)
 - [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)
+- [A lost disk that 0.4.0 wrote kept its abandoned state](lost-disk-of-earlier-release.md)
 - [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
+- [A lost disk that started first voted after a recovery](lost-disk-starts-first.md)
 - [A made-up receipt revealed tasks beyond the scope](forged-receipt-probe.md)
 - [A missing segment brought back a truncated entry](lost-middle-segment.md)
+- [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
 - [A new cluster at a removed replica's address joined the old one](new-cluster-at-removed-address.md)
 - [A node loaded a certificate of another authority](certificate-of-another-authority.md)
 - [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
+- [A password in the user parameter was logged](password-in-user-parameter.md)
 - [A poll returned a task whose lease had ended](poll-held-expired-lease.md)
 - [A poll returned nothing although a task was ready](poll-misses-ready-task.md)
+- [A poll returned nothing during a store outage](poll-is-empty-during-store-outage.md)
 - [A poll's response exceeded its size limit](poll-size-limit.md)
 - [A power loss undid a revocation](power-loss-undid-file-changes.md)
 - [A producer never recovered from a burst](producer-after-burst.md)
@@ -136,6 +150,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A restarted replica forgot its log hold](forgotten-log-hold.md)
 - [A restored scheduled task overtook the replayed tasks](restored-scheduled-task-order.md)
 - [A retried deletion purged the queue that was created again](retried-deletion-purges-recreated-queue.md)
+- [A retried release hid its message](retried-release-hides-message.md)
 - [A retry changed tasks that nobody had selected](retry-changes-unselected-tasks.md)
 - [A revoked token acted through a slow upload](revoked-token-upload.md)
 - [A role's statement timeout stopped the store](postgres-statement-timeout.md)
@@ -144,21 +159,27 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
+- [A slow broker was drained every 5 s, and the waiting one never](slow-broker-drains-flap.md)
 - [A start during a restore erased the sign of a copy](start-during-restore.md)
 - [A state beyond the longest log survived a recovery](state-beyond-log.md)
 - [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
 - [A step of the database's clock disabled failover](postgres-clock-step.md)
+- [A subscriber was taken for an asynchronous standby](subscriber-taken-for-standby.md)
 - [A successful purge left messages](purge-leaves-messages.md)
+- [A takeover hid a database's loss from a running broker](takeover-hid-database-loss.md)
 - [A task was pushed after go_away](push-after-go-away.md)
 - [A warning at connection time stopped a shard](postgres-connection-warning.md)
 - [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
 - [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
+- [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
 - [An SQS batch failed valid entries](sqs-batch-blames-valid-entries.md)
 - [An SQS message that is replayed after a restore has another idempotency key](sqs-replay-changes-idempotency-key.md)
 - [An applied failure or release was answered as stale](applied-outcome-rejected.md)
+- [An archive recovery in standby mode was accepted](archive-recovery-in-standby-mode.md)
 - [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
 - [An evicted partition overwrote the live one](evicted-partition-changed.md)
+- [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
 - [Arguments of a wrong type in the TypeScript producer](typescript-argument-types.md)
 - [Below the disk reserve, SQS refused repeats and blocked a group](sqs-below-disk-reserve.md)
 - [Brokers resumed after an asynchronous promotion](asynchronous-promotion.md)
@@ -175,9 +196,11 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [No progress while the brokers are cut off from each other](brokers-cut-off-from-each-other.md)
 - [No progress while the store's leader is cut off from the brokers](unreachable-store-leader.md)
 - [One SQS request stopped the broker](unpaired-surrogate-stops-broker.md)
+- [One store group could hold all worker slots](store-group-holds-worker-slots.md)
 - [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
 - [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)
 - [Restarts filled the disk](restarts-fill-the-disk.md)
+- [Runs passed with failed enqueues and stalls](runs-passed-with-failed-enqueues.md)
 - [SQS confirmed a deletion with a handle from before a restore](receipt-of-lost-task.md)
 - [SQS dead-lettered messages that nobody had received](undelivered-message-is-dead-lettered.md)
 - [Settings were accepted but misread](misread-settings.md)
@@ -193,12 +216,16 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [The expiry sweep deleted a new task](expiry-sweep-deleted-new-row.md)
 - [The outbox example kept a key suspended after its row was corrected](outbox-corrected-row.md)
 - [The password file was ignored with several hosts](password-file-with-several-hosts.md)
+- [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)
+- [The soak test did not judge its memory samples](soak-ignored-memory.md)
 - [Three faults of a receive that moves dead letters](sqs-receive-after-moves.md)
+- [Three throughput collapses that remain](open-throughput-collapses.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)
 - [Two relaxed checks](relaxed-status-and-watermark-checks.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)
 - [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
+- [Valid URL parameters were refused](valid-url-parameters-refused.md)
 - [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
 - [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)

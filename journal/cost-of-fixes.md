@@ -11,5 +11,12 @@ virtual machine with JDK 17. The two builds alternated, in the order of the tabl
 | ead904b | 2.82 / 10.13 / 18.50 | 278.1 | 0.65 |
 | 0.4.0 | 2.47 / 7.26 / 13.16 | 272.5 | 0.25 |
 | ead904b | 2.33 / 7.97 / 43.65 | 273.2 | 0.05 |
+| 0.4.0 | 10.40 / 32.66 / 49.57 | 241.3 | 6.67 |
+| 0dc0be4 | 2.74 / 8.97 / 15.82 | 284.3 | 0.36 |
+| 0.4.0 | 2.51 / 8.62 / 40.80 | 277.3 | 0.10 |
+| 0dc0be4 | 2.71 / 11.62 / 31.49 | 283.2 | 0.21 |
+| 0.4.0 | 2.54 / 7.18 / 12.20 | 278.1 | 0.13 |
+| 0dc0be4 | 2.37 / 7.94 / 13.13 | 275.3 | 0.04 |
 
-Latency follows the steal, so these runs do not separate the builds. The median CPU time is 5% higher, and the ranges overlap. No fix was measured alone.
+Latency follows the steal, so these runs do not separate the builds. ead904b has only some of the fixes, and 0dc0be4, measured on another machine of that type, all of them.
+Their median CPU times are 5% and 2% above those of 0.4.0, and the ranges overlap. No fix was measured alone.

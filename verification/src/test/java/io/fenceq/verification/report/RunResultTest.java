@@ -1,7 +1,9 @@
 package io.fenceq.verification.report;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.verification.workload.WorkloadReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -49,6 +51,15 @@ class RunResultTest {
         }
         addSeconds(60, 0, 0, false);
         assertEquals(List.of(), getFailures(0));
+    }
+
+    @Test
+    void failsIfHalfOfTheShardsStall() throws IOException {
+        addSeconds(48, 500, 250, false);
+        addSeconds(48, 500, 750, false);
+        List<String> failures = getFailures(0);
+
+        KnownIssue.expectFailure("the run passed", () -> assertFalse(failures.isEmpty(), "the run passed"));
     }
 
     private void addSeconds(int secondCount, int sentCount, int completedCount, boolean hasFault) {

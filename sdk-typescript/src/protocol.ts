@@ -3,7 +3,7 @@ import type { ErrorCode, Problem, Request, Response } from "./generated/fenceq/v
 export * from "./generated/fenceq/v1/fenceq.js";
 
 /** The name of a request's field, which is also the name of its result's field. */
-export type Operation = Exclude<keyof Request, "id" | "timeoutMillis" | "expectedQueueId">;
+export type Operation = Exclude<keyof Request, "id" | "timeoutMillis" | "expectedQueueId" | "callOrder">;
 
 export function createProblem(code: ErrorCode, detail: string): Problem {
   return { code, detail, retryable: code === "OVERLOADED" || code === "UNAVAILABLE" || code === "OUTCOME_UNKNOWN" };

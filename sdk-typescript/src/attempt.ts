@@ -9,8 +9,11 @@ import { getTimeMillis, schedule } from "./time.js";
 import type { WorkerSession } from "./worker-session.js";
 import type { WorkerStream } from "./worker-stream.js";
 
-/** CONFIRMING: an extension must succeed before the handler may start, because the push was lost or arrived late. */
-export type AttemptState = "CONFIRMING" | "AWAITING_SLOT" | "RUNNING" | "REPORTING" | "FINISHED";
+/**
+ * UNCLAIMED: known only from a lease notice. The worker claims the task once it has a slot that no credit promises.
+ * CONFIRMING: an extension must succeed before the handler may start, because the push was lost or arrived late.
+ */
+export type AttemptState = "UNCLAIMED" | "CONFIRMING" | "AWAITING_SLOT" | "RUNNING" | "REPORTING" | "FINISHED";
 
 /** After this time without a slot, the task is released to other workers. */
 const MAX_SLOT_WAIT_MILLIS = 1_000;
@@ -20,7 +23,7 @@ const REQUEST_OVERHEAD_BYTES = 64 + 3 * MAX_ERROR_LENGTH;
 
 /** One attempt that a worker holds, from its hand-out until the broker has confirmed or rejected its outcome. */
 export class Attempt {
-  state: AttemptState = "CONFIRMING";
+  state: AttemptState = "UNCLAIMED";
   /** Until then the attempt keeps its slot, so that another stream is not leased a task beyond the worker's slots. */
   isOutcomeSent = false;
   private leasedTask?: LeasedTask;
@@ -105,13 +108,13 @@ export class Attempt {
 
   /** Returns when `runTimer` next has work. */
   getTimerMillis(): number {
-    if (this.state === "AWAITING_SLOT") return this.stateDeadlineMillis;
+    if (this.needsSlot()) return this.stateDeadlineMillis;
     if (!this.cancellation) return Infinity;
     return Math.min(this.stateDeadlineMillis, this.leaseDeadlineMillis - (this.currentCall ? 0 : this.leaseMillis / 2));
   }
 
   runTimer(nowMillis: number): void {
-    if (this.state === "AWAITING_SLOT" && nowMillis >= this.stateDeadlineMillis) this.release();
+    if (this.needsSlot() && nowMillis >= this.stateDeadlineMillis) this.release();
     if (!this.cancellation) return;
     this.isTimedOut = nowMillis >= this.stateDeadlineMillis;
     if (this.isTimedOut || nowMillis >= this.refreshLeaseDeadline()) {
@@ -121,6 +124,15 @@ export class Attempt {
       // Earlier than getTimerMillis requires, so that one timer serves many attempts.
       this.sendExtension();
     }
+  }
+
+  acceptNotice(): void {
+    this.stateDeadlineMillis = getTimeMillis() + MAX_SLOT_WAIT_MILLIS;
+    this.session.scheduleTimer(this.stateDeadlineMillis);
+  }
+
+  private needsSlot(): boolean {
+    return this.state === "UNCLAIMED" || this.state === "AWAITING_SLOT";
   }
 
   private awaitSlot(): void {
@@ -291,7 +303,8 @@ export class Attempt {
 
   private handleRejection(problem: Problem): void {
     this.currentCall = undefined;
-    if (this.state !== "CONFIRMING") {
+    // The notice of a task that the worker never had may be outdated.
+    if (this.state !== "CONFIRMING" && this.leaseMillis > 0) {
       this.session.warn(`The lease of ${this.key} is lost: ${problem.code}: ${problem.detail}`);
     }
     if (this.state === "RUNNING") {

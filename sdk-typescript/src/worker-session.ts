@@ -19,6 +19,10 @@ export interface SessionListener {
   onTerminated(refusal?: FenceqError): void;
 }
 
+function holdsTask(state: AttemptState): boolean {
+  return state === "CONFIRMING" || state === "AWAITING_SLOT" || state === "RUNNING";
+}
+
 /** The logic behind a Worker: its attempts and slots. A handler must not call it directly. */
 export class WorkerSession {
   readonly retryPolicy = new RetryPolicy();
@@ -28,6 +32,9 @@ export class WorkerSession {
   private readonly streams: WorkerStreams;
   private readonly attemptsByKey = new Map<string, Attempt>();
   private readonly slotQueue: Attempt[] = [];
+  private readonly unclaimedAttempts = new Set<Attempt>();
+  /** The attempts that were pushed or claimed, and have no outcome yet. */
+  private heldTaskCount = 0;
   private runningCount = 0;
   private reportingCount = 0;
   private isTerminated = false;
@@ -72,6 +79,9 @@ export class WorkerSession {
     if (attempt.state === "AWAITING_SLOT") this.slotQueue.push(attempt);
     if (attempt.state === "RUNNING") this.runningCount++;
     if (attempt.isOutcomeSent) this.addReportingCount(attempt.stream, -1);
+    if (holdsTask(oldState)) this.heldTaskCount--;
+    if (holdsTask(attempt.state)) this.heldTaskCount++;
+    if (this.unclaimedAttempts.delete(attempt) && !this.hasUnclaimedAttempts()) this.streams.distributeSlots();
     if (attempt.state !== "FINISHED") return;
     this.attemptsByKey.delete(attempt.key);
     attempt.stream.attemptCount--;
@@ -86,6 +96,7 @@ export class WorkerSession {
 
   /** Gives free slots to waiting attempts. A stopping worker releases them instead. */
   startHandlers(): void {
+    this.claimTasks();
     let removedCount = 0;
     for (const attempt of this.slotQueue) {
       const isWaiting = attempt.state === "AWAITING_SLOT";
@@ -98,6 +109,20 @@ export class WorkerSession {
       else if (isWaiting) attempt.startHandler(this.handler);
     }
     if (removedCount > 0) this.slotQueue.splice(0, removedCount);
+  }
+
+  private claimTasks(): void {
+    for (const attempt of this.unclaimedAttempts) {
+      const usedSlotCount = this.heldTaskCount + this.streams.countRecallableCredits();
+      if (this.isStopping) attempt.release();
+      else if (usedSlotCount < this.settings.concurrency) attempt.confirmLease();
+      else return;
+    }
+  }
+
+  /** Meanwhile the streams recall their credits, so that a claim and a push cannot take the same slot. */
+  hasUnclaimedAttempts(): boolean {
+    return this.unclaimedAttempts.size > 0;
   }
 
   /** Makes the worker's one timer fire no later than `timeMillis`. */
@@ -161,7 +186,9 @@ export class WorkerSession {
   acceptNotice(stream: WorkerStream, notice: LeaseNotice): void {
     if (this.countAttemptCapacity() <= 0) return;
     const attempt = this.addAttempt(stream, notice);
-    if (this.isStopping) attempt?.release();
-    else attempt?.confirmLease();
+    if (!attempt) return;
+    attempt.acceptNotice();
+    this.unclaimedAttempts.add(attempt);
+    if (this.unclaimedAttempts.size === 1) this.streams.distributeSlots();
   }
 }

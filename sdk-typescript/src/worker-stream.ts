@@ -130,7 +130,7 @@ export class WorkerStream implements StreamObserver {
       this.state = "ENDING";
       frame.unsubscribe = true;
     }
-    if (this.isCreditLimitOutdated()) frame.maxCredits = this.creditLimit = this.slotCount;
+    if (this.isCreditLimitOutdated()) frame.maxCredits = this.creditLimit = this.computeCreditLimit();
     if (this.isBrokerIdentified) {
       this.reportedSessionCount = this.streams.addEndedSessions(this, frame, this.reportedSessionCount);
     }
@@ -173,7 +173,7 @@ export class WorkerStream implements StreamObserver {
 
   /** A claimed attempt used no credit but counts against the slots, so it is repaid by a credit withheld. */
   private countGrantableCredits(): number {
-    const freeSlotCount = this.slotCount - (this.attemptCount - this.reportingCount) - this.unusedCredits;
+    const freeSlotCount = this.computeCreditLimit() - (this.attemptCount - this.reportingCount) - this.unusedCredits;
     return this.isStopping ? 0 : Math.min(freeSlotCount, this.session.countFreeSlots() - this.streams.unusedCredits);
   }
 
@@ -183,7 +183,16 @@ export class WorkerStream implements StreamObserver {
   }
 
   private isCreditLimitOutdated(): boolean {
-    return this.isBrokerIdentified && !this.isStopping && this.creditLimit !== this.slotCount;
+    return this.isBrokerIdentified && !this.isStopping && this.creditLimit !== this.computeCreditLimit();
+  }
+
+  private computeCreditLimit(): number {
+    return this.session.hasUnclaimedAttempts() ? 0 : this.slotCount;
+  }
+
+  /** Brokers before 0.4.0 give no credits back. */
+  countRecallableCredits(): number {
+    return this.isBrokerIdentified ? this.unusedCredits : 0;
   }
 
   private isHeartbeatDue(): boolean {

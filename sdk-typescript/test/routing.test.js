@@ -100,16 +100,32 @@ test("a token without TLS goes only to configured addresses", async (context) =>
   assert.equal(streams.length, 1);
 });
 
-test("a worker grants slots to a second stream only after the first has returned them", async (context) => {
+async function startWorker(context) {
   const { streams, openLink, settings } = createNetwork();
   const listener = { onConnected() {}, onTerminated() {} };
   const session = new WorkerSession(settings, openLink, ["q"], resolveWorkerOptions({}), () => {}, listener);
   context.after(() => session.terminate());
   await streams[0].deliver({ broker: createIdentity(1) });
+  return streams;
+}
+
+test("a worker grants slots to a second stream only after the first has returned them", async (context) => {
+  const streams = await startWorker(context);
   await streams[0].deliver({ workerHint: { brokers: [createIdentity(1), createIdentity(2)] } });
   await streams[1].deliver({ broker: createIdentity(2) });
   assert.deepEqual([streams[0].frames.at(-1).maxCredits, streams[1].frames.at(-1).credits], [8, 0]);
 
   await streams[0].deliver({ returnedCredits: 8 });
   assert.equal(streams[1].frames.at(-1).credits, 8);
+});
+
+test("a worker claims a lost hand-out only with a returned credit", async (context) => {
+  const streams = await startWorker(context);
+  const { frames, deliver } = streams[0];
+  await deliver({ leaseNotices: [{ queue: "q", taskId: "1", attempt: 1, receipt: "lost" }] });
+  assert.deepEqual([frames.at(-1).maxCredits, frames.at(-1).requests], [0, []]);
+
+  await deliver({ returnedCredits: 16 });
+  const { maxCredits, credits, requests } = frames.at(-1);
+  assert.deepEqual([maxCredits, credits, requests[0].extendLease.receipt], [16, 15, "lost"]);
 });

@@ -212,7 +212,7 @@ test("known issue: a shutdown awaits the notices of a slow takeover", async (con
   await assert.rejects(async () => assert.ok(!next.isClosed, message), { message });
 });
 
-test("known issue: a resumed worker claims no lost hand-out beyond its slots", async (context) => {
+test("a resumed worker claims no lost hand-out beyond its slots", async (context) => {
   const brokers = new ScriptedBrokers(createManualClock(context));
   const handler = context.mock.fn(() => new Promise(() => {}));
   const listener = { onConnected() {}, onTerminated() {} };
@@ -226,7 +226,7 @@ test("known issue: a resumed worker claims no lost hand-out beyond its slots", a
   await brokers.advanceTime();
 
   const heldCount = handler.mock.callCount() + next.requests.filter((request) => request.extendLease).length;
-  await assert.rejects(async () => assert.ok(heldCount <= 1, `heldCount=${heldCount}`), { message: "heldCount=2" });
+  assert.equal(heldCount, 1);
 });
 
 test("known issue: a replay that starts before the connection to a restored cluster keeps its order", async (context) => {

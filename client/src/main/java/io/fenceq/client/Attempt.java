@@ -18,12 +18,18 @@ import org.slf4j.LoggerFactory;
 /** One attempt that a worker holds, from its hand-out until the broker has confirmed or rejected its outcome. */
 final class Attempt {
     enum State {
+        /** Known only from a lease notice. The worker claims the task once it has a slot that no credit promises. */
+        UNCLAIMED,
         /** An extension must succeed before the handler may start: the push was lost, or arrived too late. */
         CONFIRMING,
         AWAITING_SLOT,
         RUNNING,
         REPORTING,
-        FINISHED
+        FINISHED;
+
+        boolean holdsTask() {
+            return this == CONFIRMING || this == AWAITING_SLOT || this == RUNNING;
+        }
     }
 
     private static final Logger logger = LoggerFactory.getLogger(Attempt.class);
@@ -44,7 +50,7 @@ final class Attempt {
     boolean isOutcomeSent;
 
     private final WorkerSession session;
-    private State state = State.CONFIRMING;
+    private State state = State.UNCLAIMED;
     private String receipt;
     private @Nullable LeasedTask leasedTask;
     private @Nullable Task runningTask;
@@ -83,6 +89,11 @@ final class Attempt {
         leaseMillis = task.getLeaseMillis();
         leaseDeadlineMillis = task.hasWorkerDeadlineMillis() ? task.getWorkerDeadlineMillis() : Long.MIN_VALUE;
         awaitSlot();
+    }
+
+    void acceptNotice() {
+        stateDeadlineMillis = session.environment.getTimeMillis() + MAX_SLOT_WAIT_MILLIS;
+        session.scheduleTimer(stateDeadlineMillis);
     }
 
     /** Extends the lease before the handler starts, which also fetches the task if its push was lost. */
@@ -154,14 +165,18 @@ final class Attempt {
 
     /** Returns when {@link #runTimer} next has work. */
     long getTimerMillis() {
-        if (state == State.AWAITING_SLOT) return stateDeadlineMillis;
+        if (needsSlot()) return stateDeadlineMillis;
         if (runningTask == null || runningTask.isCancelled()) return Long.MAX_VALUE;
         return Math.min(
                 stateDeadlineMillis, currentCall == null ? leaseDeadlineMillis - leaseMillis / 2 : leaseDeadlineMillis);
     }
 
+    private boolean needsSlot() {
+        return state == State.UNCLAIMED || state == State.AWAITING_SLOT;
+    }
+
     void runTimer(long nowMillis) {
-        if (state == State.AWAITING_SLOT && nowMillis >= stateDeadlineMillis) release();
+        if (needsSlot() && nowMillis >= stateDeadlineMillis) release();
         if (runningTask == null || runningTask.isCancelled()) return;
         isTimedOut = nowMillis >= stateDeadlineMillis;
         if (isTimedOut || nowMillis >= leaseDeadlineMillis) {
@@ -268,7 +283,8 @@ final class Attempt {
 
     private void handleRejection(Problem problem) {
         currentCall = null;
-        if (state != State.CONFIRMING) {
+        // The notice of a task that the worker never had may be outdated.
+        if (state != State.CONFIRMING && leaseMillis > 0) {
             logger.warn("The lease of {} is lost: {}: {}", id, problem.getCode(), problem.getDetail());
         }
         if (state == State.RUNNING) {

@@ -9,8 +9,10 @@ import io.fenceq.protocol.v1.Subscription;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,10 +35,14 @@ public final class WorkerSession {
     private final WorkerStreams streams;
     private final Map<AttemptId, Attempt> attemptsByKey = new LinkedHashMap<>();
     private final ArrayDeque<Attempt> slotQueue = new ArrayDeque<>();
+    private final Set<Attempt> unclaimedAttempts = new LinkedHashSet<>(0);
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private int runningCount;
     private int reportingCount;
+
+    /** The attempts that were pushed or claimed, and have no outcome yet. */
+    private int heldTaskCount;
 
     private boolean isStopping;
     private boolean isTerminated;
@@ -118,8 +124,12 @@ public final class WorkerSession {
     void recordTransition(Attempt attempt, Attempt.State oldState) {
         if (oldState == Attempt.State.RUNNING) runningCount--;
         if (oldState == Attempt.State.REPORTING && attempt.isOutcomeSent) addReportingCount(attempt.stream, -1);
+        if (oldState.holdsTask()) heldTaskCount--;
+        if (attempt.getState().holdsTask()) heldTaskCount++;
+        if (hasUnclaimedAttempts() && unclaimedAttempts.remove(attempt) && !hasUnclaimedAttempts())
+            streams.distributeSlots();
         switch (attempt.getState()) {
-            case CONFIRMING, REPORTING -> {}
+            case UNCLAIMED, CONFIRMING, REPORTING -> {}
             case AWAITING_SLOT -> slotQueue.add(attempt);
             case RUNNING -> runningCount++;
             case FINISHED -> {
@@ -138,6 +148,7 @@ public final class WorkerSession {
 
     /** Gives free slots to waiting attempts. A stopping worker releases them instead. */
     void startHandlers() {
+        claimTasks();
         while (!slotQueue.isEmpty()) {
             Attempt attempt = slotQueue.element();
             boolean isWaiting = attempt.getState() == Attempt.State.AWAITING_SLOT;
@@ -152,6 +163,21 @@ public final class WorkerSession {
                 attempt.startHandler(handler, environment.getTimeMillis());
             }
         }
+    }
+
+    private void claimTasks() {
+        while (hasUnclaimedAttempts()) {
+            Attempt attempt = unclaimedAttempts.iterator().next();
+            if (isStopping) attempt.release();
+            else if (heldTaskCount + streams.countRecallableCredits() < options.getConcurrency())
+                attempt.confirmLease();
+            else return;
+        }
+    }
+
+    /** Meanwhile the streams recall their credits, so that a claim and a push cannot take the same slot. */
+    boolean hasUnclaimedAttempts() {
+        return !unclaimedAttempts.isEmpty();
     }
 
     /** Makes the worker's one timer fire no later than {@code timeMillis}. */
@@ -212,10 +238,8 @@ public final class WorkerSession {
     void acceptNotice(WorkerStream stream, LeaseNotice notice) {
         var attempt = new Attempt(this, stream, AttemptId.of(notice), notice.getReceipt());
         if (countAttemptCapacity() <= 0 || !addAttempt(attempt)) return;
-        if (isStopping) {
-            attempt.release();
-        } else {
-            attempt.confirmLease();
-        }
+        attempt.acceptNotice();
+        unclaimedAttempts.add(attempt);
+        if (unclaimedAttempts.size() == 1) streams.distributeSlots();
     }
 }

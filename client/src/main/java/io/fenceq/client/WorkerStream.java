@@ -174,7 +174,7 @@ final class WorkerStream implements BrokerConnection.Observer {
             frame.setUnsubscribe(true);
         }
         if (isCreditLimitOutdated()) {
-            creditLimit = slotCount;
+            creditLimit = computeCreditLimit();
             frame.setMaxCredits(creditLimit);
         }
         if (isBrokerIdentified) reportedSessionCount = streams.addEndedSessions(this, frame, reportedSessionCount);
@@ -218,7 +218,7 @@ final class WorkerStream implements BrokerConnection.Observer {
 
     /** A claimed attempt used no credit but counts against the slots, so it is repaid by a credit withheld. */
     private int countGrantableCredits() {
-        int freeSlotCount = slotCount - (attemptCount - reportingCount) - unusedCredits;
+        int freeSlotCount = computeCreditLimit() - (attemptCount - reportingCount) - unusedCredits;
         return isStopping ? 0 : Math.min(freeSlotCount, session.countFreeSlots() - streams.unusedCredits);
     }
 
@@ -228,7 +228,16 @@ final class WorkerStream implements BrokerConnection.Observer {
     }
 
     private boolean isCreditLimitOutdated() {
-        return isBrokerIdentified && !isStopping && creditLimit != slotCount;
+        return isBrokerIdentified && !isStopping && creditLimit != computeCreditLimit();
+    }
+
+    private int computeCreditLimit() {
+        return session.hasUnclaimedAttempts() ? 0 : slotCount;
+    }
+
+    /** Brokers before 0.4.0 give no credits back. */
+    int countRecallableCredits() {
+        return isBrokerIdentified ? unusedCredits : 0;
     }
 
     private boolean mayReceivePush() {

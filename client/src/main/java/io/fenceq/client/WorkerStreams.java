@@ -51,6 +51,10 @@ final class WorkerStreams {
         streams.forEach(stream -> stream.connection.close());
     }
 
+    int countRecallableCredits() {
+        return streams.stream().mapToInt(WorkerStream::countRecallableCredits).sum();
+    }
+
     long createRequestId() {
         return ++lastRequestId;
     }

@@ -9,6 +9,8 @@ import com.google.common.collect.Iterables;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.BrokerIdentity;
+import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.LeaseNotice;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.WorkerHint;
@@ -170,6 +172,21 @@ class RoutingTest {
         assertNotEquals(
                 first.frames.get(0).getSubscription().getSessionId(),
                 second.frames.get(0).getSubscription().getSessionId());
+    }
+
+    @Test
+    void claimsLostHandOutOnlyWithReturnedCredit() {
+        ScriptedStream stream = startWorker(OPTIONS);
+        stream.deliver(ServerFrame.newBuilder()
+                .addLeaseNotices(LeaseNotice.newBuilder().setReceipt("lost")));
+        ClientFrame recall = Iterables.getLast(stream.frames);
+        assertTrue(recall.hasMaxCredits() && recall.getMaxCredits() == 0);
+        assertEquals(List.of(), stream.takeRequests());
+
+        stream.deliver(ServerFrame.newBuilder().setReturnedCredits(16));
+        assertEquals("lost", stream.takeRequest().getExtendLease().getReceipt());
+        assertEquals(16, Iterables.getLast(stream.frames).getMaxCredits());
+        assertEquals(15, Iterables.getLast(stream.frames).getCredits());
     }
 
     @Test

@@ -248,11 +248,11 @@ class WorkerSessionTest {
     void releasesTaskThatFindsNoSlot() {
         push(1);
         sendNotice(2);
-        acceptClaim(2);
+        assertEquals(List.of(), getStream().takeRequests());
         environment.advance(1_000);
 
         assertEquals(
-                List.of("r2+"),
+                List.of("r2"),
                 getStream().takeRequests().stream()
                         .filter(Request::hasReleaseTask)
                         .map(request -> request.getReleaseTask().getReceipt())
@@ -386,9 +386,7 @@ class WorkerSessionTest {
                 .filter(Request::hasExtendLease)
                 .count();
 
-        KnownIssue.expectFailure(
-                "held task count ==> expected: <1> but was: <2>",
-                () -> assertEquals(1, calls.size() + claimCount, "held task count"));
+        assertEquals(1, calls.size() + claimCount, "held task count");
     }
 
     @Test

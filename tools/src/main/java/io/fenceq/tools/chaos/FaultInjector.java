@@ -155,13 +155,19 @@ final class FaultInjector {
         for (String name : names) {
             cluster.restartNode(name);
         }
-        for (String name : names) {
-            if (stores.contains(name)) {
-                chaosCluster.waitUntilCaughtUp(name, RECOVERY_TIMEOUT);
+        // The nodes run again, so a stall during their recovery counts.
+        run.recordFaultEnd();
+        try {
+            for (String name : names) {
+                if (stores.contains(name)) {
+                    chaosCluster.waitUntilCaughtUp(name, RECOVERY_TIMEOUT);
+                }
             }
-        }
-        if (names.stream().anyMatch(brokers::contains)) {
-            cluster.waitUntilSettled(RECOVERY_TIMEOUT);
+            if (names.stream().anyMatch(brokers::contains)) {
+                cluster.waitUntilSettled(RECOVERY_TIMEOUT);
+            }
+        } finally {
+            run.recordFaultStart();
         }
         run.recordEvent("back: " + String.join(", ", names));
     }

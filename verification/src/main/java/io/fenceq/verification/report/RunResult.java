@@ -102,7 +102,26 @@ public record RunResult(
             failures.add("completions stalled for " + stallSeconds + " s without an injected fault; the limit is "
                     + maxStallSeconds + " s");
         }
+        long waitSeconds = countLongestWaitSeconds();
+        if (waitSeconds > maxStallSeconds) {
+            failures.add("a runnable task waited for " + waitSeconds + " s without an injected fault; the limit is "
+                    + maxStallSeconds + " s");
+        }
         return failures;
+    }
+
+    /** Shows the stall of a single shard, which the totals hide. */
+    private long countLongestWaitSeconds() {
+        long longestSeconds = 0;
+        for (TimelineSecond end : timeline) {
+            double startSecond = end.second() - end.dispatchMaxMillis() / 1000;
+            long waitSeconds = timeline.stream()
+                    .filter(second -> second.second() - 1 >= startSecond && second.second() <= end.second())
+                    .filter(second -> !second.hasFault())
+                    .count();
+            longestSeconds = Math.max(longestSeconds, waitSeconds);
+        }
+        return longestSeconds;
     }
 
     /** Stalled seconds with a fault neither count nor end a stall, so frequent faults cannot hide one. */

@@ -1,9 +1,7 @@
 package io.fenceq.verification.report;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.verification.workload.WorkloadReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,10 +54,26 @@ class RunResultTest {
     @Test
     void failsIfHalfOfTheShardsStall() throws IOException {
         addSeconds(48, 500, 250, false);
-        addSeconds(48, 500, 750, false);
-        List<String> failures = getFailures(0);
+        addSecondWithWait(48_000);
+        addSeconds(47, 500, 750, false);
 
-        KnownIssue.expectFailure("the run passed", () -> assertFalse(failures.isEmpty(), "the run passed"));
+        assertEquals(
+                List.of("a runnable task waited for 48 s without an injected fault; the limit is 35 s"),
+                getFailures(0));
+    }
+
+    @Test
+    void passesIfAFaultExplainsAWait() throws IOException {
+        addSeconds(20, 500, 250, true);
+        addSeconds(34, 500, 250, false);
+        addSecondWithWait(55_000);
+
+        assertEquals(List.of(), getFailures(0));
+    }
+
+    private void addSecondWithWait(double dispatchMaxMillis) {
+        timeline.add(
+                new TimelineSecond(timeline.size() + 1, 500, 750, 0, 1, 1, dispatchMaxMillis, 1, 1, false, List.of()));
     }
 
     private void addSeconds(int secondCount, int sentCount, int completedCount, boolean hasFault) {

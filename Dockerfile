@@ -9,6 +9,7 @@ USER 10001:10001
 WORKDIR /var/lib/fenceq
 VOLUME /var/lib/fenceq
 ENV FENCEQ_JAVA_OPTIONS=-XX:MaxRAMPercentage=40
+ENV STATE_DIRECTORY=/var/lib/fenceq
 EXPOSE 7400
 ENTRYPOINT ["fenceq"]
 CMD ["--help"]

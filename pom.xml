@@ -96,6 +96,7 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-XX:TieredStopAtLevel=${test.compilerLevel}</argLine>
+            <environmentVariables><STATE_DIRECTORY>${project.build.directory}/state</STATE_DIRECTORY></environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <!-- Applies to each test and lifecycle method without @Timeout. -->

@@ -7,10 +7,10 @@ Found by an independent tester (a model).
 **Cause.** An archive recovery was recognized by a null `pg_last_wal_receive_lsn()`, but a failed attempt to stream already sets that.
 
 **Fix.** An archive has whole segments. A server with a `restore_command` is now refused if its receive LSN is at a segment's start, its replay ended at a segment's end,
-and it replayed no commit that is newer than its own start. A recovery that ends within a segment has the state of a restarted synchronous standby, and is still accepted.
+and it replayed no commit that is newer than its own start. A recovery that ends within a segment has the state of a restarted synchronous standby, so only a [witness](undetected-database-loss.md) detects it.
 
 **Cost.** A synchronous standby that restarts between the failure and its promotion is refused if its WAL ends with a segment switch or in the last 32 KiB of a segment
-(0.2% of the positions in 16 MiB). Backup and restore continues.
+(0.2% of the positions in 16 MiB). [Witnesses refute that verdict](detached-standby-refused.md).
 
 **Test.** `DataLossDetectorTest.refusesStandbyThatReplayedOnlyWholeSegments`. `acceptsStandbyThatStreamedUpToEndOfSegment` and
 `acceptsSynchronousStandbyWithRestoreCommandThatRestartedBeforePromotion` limit the rule.

@@ -20,12 +20,10 @@ Rejected options:
   found that in the first version of this fix; only an empty value counts now.
 - A schema version 4 would lock out brokers of 0.4.0 during a rolling upgrade.
 
-**What remains.** Suppose that a synchronous standby stops, the primary later commits without it, and all brokers stop before it is promoted. Its files are then the
-same as if the primary had failed when the standby stopped, which must need no operator. Brokers have no durable state, so they cannot tell the two apart. The same holds for a
-snapshot of the primary's disk. The manual lists these cases.
+Losses that leave no trace in the database are the subject of [undetected-database-loss.md](undetected-database-loss.md).
 
-**Cost.** One more statement per membership poll, a read of one row per write statement, and of all leases per new connection. A lossless switchover to an
+**Cost.** One more statement per membership poll, and a read of one row per write statement. A lossless switchover to an
 asynchronous standby, or a move by `pg_dump`, now needs a backup and restore.
 
-**Test.** `DataLossDetectorTest`. Its `refusesFormerSynchronousStandbyWithoutRunningClient` is the expected failure for what remains.
+**Test.** `DataLossDetectorTest`.
 The tester's script was rerun with `acceptAsynchronousStandbys=true`, without which its broker no longer starts.

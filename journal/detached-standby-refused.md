@@ -6,9 +6,14 @@ Found by an independent tester (a model).
 
 **Cause.** It has replayed WAL and has not tried to stream, like a server in archive recovery.
 
-**Fix.** None. Accepting every recovery that ends within a segment would also accept a base backup without later WAL, or with a partial segment, and so reuse task IDs.
-A running broker cannot rule out a loss either, because it knows only its own commits. The manual gives the order of steps that avoids the refusal.
+**Fix.** In a cluster with synchronous standbys, that verdict is withdrawn once the [witness](undetected-database-loss.md) of every broker that was writing has found its last commit.
+Accepting every recovery that ends within a segment was rejected, because it would also accept a base backup without later WAL.
+One witness is not enough: it may have stopped before the others made the lost commits.
 
-**Cost.** A backup and restore after such a failover.
+**What remains.** If a broker and its state directory are lost together with the primary, nothing shows whether it made further commits. The server is in the same state after an
+archive recovery that lost those, so it may have lost confirmed writes, and stays refused. Backup and restore continues.
 
-**Test.** `DataLossDetectorTest.acceptsSynchronousStandbyThatWasDetachedBeforePromotion` is the expected failure.
+**Cost.** An archive recovery to an instant at which no broker ran is accepted by the brokers that ran before it, until one that ran later connects. It reuses no task ID.
+
+**Test.** In `DataLossDetectorTest`: `acceptsSynchronousStandbyThatWasDetachedBeforePromotion`, `acceptsPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration` and
+`refusesDetachedStandbyThatLacksCommit`. `acceptsDetachedStandbyOnceLastWitnessReturns` has the expected failure for what remains.

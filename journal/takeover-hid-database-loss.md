@@ -6,10 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The owner compared its commits with the current lease, whose epoch and sequence the other broker had meanwhile raised beyond them.
 
-**Fix.** The first session after each server start copies every shard's epoch and sequence into `fenceq.server_starts`, before any write. A broker compares its commits with each
-start that it has not verified yet. Other brokers still serve until the owner reconnects, and nothing is detected if it never does.
+**Fix.** Each broker counts its commits in a row of its own, which no takeover changes; see [undetected-database-loss.md](undetected-database-loss.md), also for the cost.
+The first fix copied all leases at each server start, and let other brokers serve until the owner reconnected.
 Letting all brokers poll all leases was rejected: after a crash a primary shows commits that its standby lacks, so a lossless failover could be refused.
-
-**Cost.** Two more statements per new connection, and a table of 16 rows. Brokers of 0.4.0 record no start.
 
 **Test.** `DataLossDetectorTest.recordsLossAfterAnotherClientHasReusedSequence`.

@@ -103,7 +103,7 @@ public final class BackupRestorer implements BackupReader.Visitor {
                 markerReads.add(
                         new ReadOperation.Get(shard, lease.tenureEpoch(), 1, List.of(RestoredRows.createMarkerKey())));
             } else if (lease.lastSequence() > 1
-                    || (lease.epoch() > 0 && !lease.ownerName().equals(OWNER_NAME))) {
+                    || (lease.tenureEpoch() > 0 && !lease.ownerName().equals(OWNER_NAME))) {
                 throw createNotEmptyError();
             }
         }

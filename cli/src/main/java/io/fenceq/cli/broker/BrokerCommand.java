@@ -50,6 +50,15 @@ public final class BrokerCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER)
     String store = "";
 
+    @Option(
+            names = "--state-dir",
+            paramLabel = "DIR",
+            defaultValue = "${env:STATE_DIRECTORY:-${sys:user.home}/.local/state/fenceq}",
+            description =
+                    "With PostgreSQL, records this broker's last commit, so that it detects a loss after its own restart too.")
+    @Nullable
+    Path stateDirectory;
+
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "The address for gRPC and HTTP clients.")
     String listenAddress = "127.0.0.1:7400";
 
@@ -148,8 +157,8 @@ public final class BrokerCommand implements Callable<Integer> {
             return Broker.start(
                     config,
                     security,
-                    eventLoop ->
-                            RestoreCheck.checkStore(location.connect(eventLoop, security.transport(), name), eventLoop),
+                    eventLoop -> RestoreCheck.checkStore(
+                            location.connect(eventLoop, security.transport(), name, stateDirectory), eventLoop),
                     onFatalError);
         });
     }

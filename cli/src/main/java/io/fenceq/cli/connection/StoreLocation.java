@@ -16,6 +16,7 @@ import io.fenceq.transport.Addresses;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -41,9 +42,12 @@ public record StoreLocation(
         return new StoreLocation(addresses, null, timeouts);
     }
 
-    public CompletableFuture<Store> connect(EventLoop eventLoop, TransportSecurity security, String clientName) {
+    /** Only a database's client uses {@code stateDirectory}. */
+    public CompletableFuture<Store> connect(
+            EventLoop eventLoop, TransportSecurity security, String clientName, @Nullable Path stateDirectory) {
         return database != null
-                ? PostgresStore.connect(eventLoop, database, StoreNodeOptions.DEFAULT_SHARD_COUNT, timeouts)
+                ? PostgresStore.connect(
+                        eventLoop, database, StoreNodeOptions.DEFAULT_SHARD_COUNT, timeouts, stateDirectory)
                 : RaftStoreClient.connect(eventLoop, security, nodeAddresses, clientName);
     }
 

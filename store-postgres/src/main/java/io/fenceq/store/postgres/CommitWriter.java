@@ -27,7 +27,8 @@ final class CommitWriter {
      * the commit waits for the synchronous standbys: after a crash or a cancelled wait, the primary shows commits that
      * they lack, and a repeated write must not be confirmed from those.
      */
-    private static final String SWAP_LEASES = """
+    private static final String SWAP_LEASES =
+            """
             WITH swapped AS (
               UPDATE fenceq.leases l
               SET (%1$s) = (n.epoch, n.tenure_epoch, n.owner, n.owner_name, n.view_version, n.last_sequence,
@@ -43,18 +44,18 @@ final class CommitWriter {
               INSERT INTO fenceq.commits
               SELECT * FROM unnest(?::int[], ?::bigint[], ?::bigint[], ?::bytea[]) c(shard)
               WHERE (shard IN (SELECT shard FROM swapped)) IS TRUE
-            )
-            SELECT shard FROM swapped""".formatted(LEASE_COLUMNS, DataLossDetector.HAS_NO_LOSS);
+            ), witnessed AS (%3$s)
+            SELECT shard FROM swapped""".formatted(LEASE_COLUMNS, DataLossDetector.HAS_NO_LOSS, Witness.RECORD_COMMIT);
 
     private static final String LOCK_LEASES =
             "SELECT shard, " + LEASE_COLUMNS + " FROM fenceq.leases WHERE shard = ANY (?) ORDER BY shard FOR UPDATE";
 
     private final CommitTails tails;
-    private final DataLossDetector lossDetector;
+    private final Witness witness;
     private final LeaseRecord[] lastSeenLeases;
 
-    CommitWriter(CommitTails tails, DataLossDetector lossDetector) {
-        this.lossDetector = lossDetector;
+    CommitWriter(CommitTails tails, Witness witness) {
+        this.witness = witness;
         this.tails = tails;
         lastSeenLeases = new LeaseRecord[tails.getShardCount()];
         Arrays.fill(lastSeenLeases, LeaseRecord.INITIAL);
@@ -87,6 +88,7 @@ final class CommitWriter {
         Arrays.fill(results, WriteResult.UNKNOWN);
         List<ShardWrite> swapped = new ArrayList<>();
         swapLeases(session, operations, pending, swapped);
+        witness.confirmCommit();
         swapped.forEach(write -> write.publishResults(results));
         if (pending.isEmpty()) return Arrays.asList(results);
 
@@ -97,6 +99,7 @@ final class CommitWriter {
             session.executeQuery(LOCK_LEASES, row -> lastSeenLeases[row.getInt("shard")] = readLease(row), shards);
             swapLeases(session, operations, pending, swapped);
         });
+        witness.confirmCommit();
         swapped.forEach(write -> write.publishResults(results));
         return Arrays.asList(results);
     }
@@ -131,7 +134,7 @@ final class CommitWriter {
         session.executeQuery(
                 SWAP_LEASES,
                 row -> swapped.add(pending.remove(row.getInt(1))),
-                Columns.toParameters(expected, leases, commits));
+                Columns.toParameters(expected, leases, commits, witness.startCommit()));
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -169,7 +172,6 @@ final class CommitWriter {
         /** Call once the transaction has committed. */
         void publishResults(WriteResult[] allResults) {
             lastSeenLeases[shard] = lease;
-            lossDetector.recordCommittedLease(shard, lease);
             for (AppliedCommit commit : commits) {
                 tails.getTail(shard).appendCommit(commit.sequence(), commit.shardTimeMillis(), commit.mutations());
             }

@@ -1,24 +1,25 @@
 package io.fenceq.store.postgres;
 
-import io.fenceq.store.LeaseRecord;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a database that has lost confirmed writes, or may have. Thread safe.
  *
  * <p>The one row of {@code fenceq.timeline} records where brokers last used the database, and which standbys were
- * synchronous. Every copy carries that row, so it can be judged without any broker's memory. A running broker also
- * compares the leases, and each new {@link ServerStart}, with those that it has seen committed. A verdict is permanent: it is stored in {@code loss_reason}.
+ * synchronous. Every copy carries that row, so it can be judged without any broker's memory. Each new session also looks for
+ * the last commit of its own {@link Witness} and those in the {@link WitnessFiles}, and after a {@link ServerStart} waits until the other
+ * clients have done so. A verdict is stored in {@code loss_reason}. See journal/undetected-database-loss.md.
  */
-final class DataLossDetector {
+final class DataLossDetector implements AutoCloseable {
     /** A condition of every write. */
     static final String HAS_NO_LOSS = "(SELECT loss_reason IS NULL FROM fenceq.timeline)";
 
@@ -62,6 +63,10 @@ final class DataLossDetector {
     /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
     private static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
 
+    /** A promoted synchronous standby with a restore_command can get this verdict too. Every other verdict is permanent. */
+    private static final String IS_REFUTABLE =
+            "(is_synchronous AND loss_reason LIKE 'it was recovered from an archive%')";
+
     private static final String UPDATE_IDENTITY =
             """
             UPDATE fenceq.timeline t
@@ -69,24 +74,29 @@ final class DataLossDetector {
               loss_reason = CASE
                 WHEN t.table_oids <> c.table_oids OR (t.system_id = c.system_id AND t.database_oid <> c.database_oid)
                   THEN 'it is a copy of another database'
-                WHEN t.system_id <> c.system_id THEN NULL
+                WHEN t.system_id <> c.system_id THEN t.loss_reason
                 WHEN EXISTS (SELECT FROM pg_settings WHERE name ~ '^recovery_target(|_lsn|_name|_time|_xid)$' AND setting <> '')
                   THEN 'it was recovered to a point in time'
+                WHEN standby_name <> ALL (t.synchronous_names) THEN 'a standby that was not synchronous has been promoted'
                 WHEN current_setting('restore_command') <> '' AND pg_last_wal_receive_lsn() IS NULL
                   AND (pg_last_wal_replay_lsn() IS NOT NULL
                     OR EXISTS (SELECT FROM pg_settings WHERE name = 'primary_conninfo' AND setting = ''))
                   THEN 'it was recovered from an archive'
                 WHEN current_setting('restore_command') <> '' AND (%s)
                   THEN 'it was recovered from an archive in standby mode'
-                WHEN NOT t.is_synchronous OR standby_name <> ALL (t.synchronous_names)
-                  THEN 'a standby that was not synchronous has been promoted'
+                WHEN NOT t.is_synchronous THEN 'a standby that was not synchronous has been promoted'
+                ELSE t.loss_reason
               END
             FROM (%s) c, (SELECT (%s) AS standby_name) s
-            WHERE t.loss_reason IS NULL AND (t.system_id, t.timeline_id, t.database_oid, t.table_oids)
-              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(HAS_REPLAYED_ONLY_WHOLE_SEGMENTS, CURRENT_IDENTITY, OWN_STANDBY_NAME) + COMMIT_LOCALLY;
+            WHERE (t.loss_reason IS NULL OR %s) AND (t.system_id, t.timeline_id, t.database_oid, t.table_oids)
+              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(HAS_REPLAYED_ONLY_WHOLE_SEGMENTS, CURRENT_IDENTITY, OWN_STANDBY_NAME, IS_REFUTABLE)
+                    + COMMIT_LOCALLY;
 
     private static final String RECORD_LOSS =
-            "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL" + COMMIT_LOCALLY;
+            "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL OR " + IS_REFUTABLE + COMMIT_LOCALLY;
+
+    private static final String REFUTE_LOSS =
+            "UPDATE fenceq.timeline SET loss_reason = NULL WHERE " + IS_REFUTABLE + COMMIT_LOCALLY;
 
     private static final String READ_LOSS_REASON =
             "SELECT loss_reason FROM fenceq.timeline WHERE loss_reason IS NOT NULL";
@@ -101,9 +111,17 @@ final class DataLossDetector {
                 OR t.synchronous_names IS DISTINCT FROM coalesce(c.synchronous_names, t.synchronous_names)
             ) %s""".formatted(CURRENT_REPLICATION, READ_LOSS_REASON);
 
-    private final Map<Integer, LeaseRecord> committedLeasesByShard = new ConcurrentHashMap<>();
-    /** The server starts that lacked none of this broker's earlier commits. */
-    private final Set<OffsetDateTime> verifiedStartTimes = ConcurrentHashMap.newKeySet();
+    /** After this time, a witness is assumed to have failed together with the server. */
+    private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Witness witness;
+    private final @Nullable WitnessFiles files;
+    private final Map<OffsetDateTime, Long> firstSeenNanosByStartTime = new ConcurrentHashMap<>();
+
+    DataLossDetector(@Nullable WitnessFiles files) {
+        this.files = files;
+        witness = new Witness(files == null ? commit -> {} : files::saveCommit);
+    }
 
     /** The table is no migration, because brokers of 0.4.0 would refuse a newer schema during a rolling upgrade. */
     static void createTable(Statement statement) throws SQLException {
@@ -127,36 +145,33 @@ final class DataLossDetector {
         }
     }
 
-    /** {@code lease} has been committed, also on the synchronous standbys. */
-    void recordCommittedLease(int shard, LeaseRecord lease) {
-        committedLeasesByShard.put(shard, lease);
+    Witness getWitness() {
+        return witness;
     }
 
     /** A server cannot lose a commit without closing its sessions, so only a new session needs this check. */
     void checkNewSession(Session session) throws SQLException {
-        // The copy precedes the queries' snapshots, and has no commit that followed an unverified start.
-        Map<Integer, LeaseRecord> expectedLeases = Map.copyOf(committedLeasesByShard);
-        ServerStart.recordCurrentStart(session);
-        List<ServerStart> newStarts = ServerStart.readStarts(session).stream()
-                .filter(start -> !verifiedStartTimes.contains(start.startedAt()))
-                .toList();
-        List<Integer> outdatedShards = new ArrayList<>();
-        session.executeQuery("SELECT shard, " + CommitWriter.LEASE_COLUMNS + " FROM fenceq.leases", row -> {
-            int shard = row.getInt("shard");
-            LeaseRecord expected = expectedLeases.getOrDefault(shard, LeaseRecord.INITIAL);
-            if (!canFollow(CommitWriter.readLease(row), expected)
-                    || newStarts.stream().anyMatch(start -> start.precedesLease(shard, expected)))
-                outdatedShards.add(shard);
-        });
-        if (!outdatedShards.isEmpty()) {
-            session.executeQuery(
-                    RECORD_LOSS,
-                    row -> {},
-                    "it lacks commits that a broker has seen in " + outdatedShards.size() + " of its shards");
-        }
         session.executeQuery(UPDATE_IDENTITY, row -> {});
+        List<Witness.Commit> commits = new ArrayList<>(List.of(witness.getLastCommit()));
+        if (files != null) commits.addAll(files.readCommits(true));
+        if (!Witness.findMissingCommits(session, commits).isEmpty())
+            session.executeQuery(RECORD_LOSS, row -> {}, "it lacks commits that a broker has seen");
+        throwOnLoss(session, READ_LOSS_REASON + " AND NOT " + IS_REFUTABLE);
+        if (files != null && !hasCommitted()) commits.addAll(checkCommitsOfOtherLocations(session, files));
+
+        int[] awaitedWitnessCount = {0};
+        session.runInTransaction(() -> awaitedWitnessCount[0] = verifyServerStart(session, commits));
+        if (awaitedWitnessCount[0] > 0) {
+            throw new SQLException("the server has restarted or changed, and " + awaitedWitnessCount[0]
+                    + " of its clients have yet to check it for lost commits; waiting for at most "
+                    + WITNESS_TIMEOUT.toSeconds() + " s");
+        }
         throwOnLoss(session, READ_LOSS_REASON);
-        newStarts.forEach(start -> verifiedStartTimes.add(start.startedAt()));
+    }
+
+    @Override
+    public void close() {
+        if (files != null) files.close();
     }
 
     /** Records which standbys are synchronous, and throws if any broker has recorded a loss. */
@@ -164,18 +179,50 @@ final class DataLossDetector {
         throwOnLoss(session, UPDATE_REPLICATION);
     }
 
-    private static boolean canFollow(LeaseRecord stored, LeaseRecord earlier) {
-        return stored.lastSequence() >= earlier.lastSequence()
-                && (stored.owner() == earlier.owner()
-                        ? stored.epoch() >= earlier.epoch()
-                        : stored.tenureEpoch() > earlier.epoch());
+    /** Records no loss, because a trial run on a copy of the database must not stop the brokers of the original. */
+    private static List<Witness.Commit> checkCommitsOfOtherLocations(Session session, WitnessFiles files)
+            throws SQLException {
+        List<Witness.Commit> commits = files.readCommits(false);
+        List<Witness.Commit> missingCommits = Witness.findMissingCommits(session, commits);
+        if (missingCommits.isEmpty()) return commits;
+        throw createLossRefusal(
+                "it lacks commits that a broker of this machine made under another URL (if that was a disposable copy, delete "
+                        + missingCommits.stream().map(files::getFile).toList() + ")");
+    }
+
+    /** Returns the number of witnesses for which the caller must wait. */
+    private int verifyServerStart(Session session, List<Witness.Commit> storedCommits) throws SQLException {
+        ServerStart start = ServerStart.recordWitnesses(session, storedCommits);
+        if (start == null) return 0;
+        long firstSeenNanos = firstSeenNanosByStartTime.computeIfAbsent(start.startedAt(), unused -> System.nanoTime());
+        boolean hasAllWitnesses = start.missingWitnessCount() == 0;
+        if (!hasAllWitnesses && System.nanoTime() - firstSeenNanos < WITNESS_TIMEOUT.toNanos())
+            return start.missingWitnessCount();
+        if (hasAllWitnesses && start.witnessCount() > 0) session.executeQuery(REFUTE_LOSS, row -> {});
+
+        // The start of a refused server stays unverified, so that a late witness can still refute the verdict.
+        List<String> lossReasons = new ArrayList<>();
+        session.executeQuery(READ_LOSS_REASON, row -> lossReasons.add(row.getString(1)));
+        if (!lossReasons.isEmpty()) return 0;
+        // While no known client was running, one of which the database has no row may have written.
+        if (!hasAllWitnesses || !hasCommitted()) start.raiseEpochs(session);
+        start.recordVerification(session);
+        return 0;
+    }
+
+    private boolean hasCommitted() {
+        return witness.getLastCommit().number() > 0;
     }
 
     private static void throwOnLoss(Session session, String query) throws SQLException {
         session.executeQuery(query, row -> {
-            throw Schema.createRefusal(
-                    "the database may have lost confirmed writes, because " + row.getString(1)
-                            + "; if this server is a former primary, stop it; otherwise stop the brokers, and move the data to a new database with `fenceq backup create` and `fenceq backup restore`, so that no task ID is reused");
+            throw createLossRefusal(row.getString(1));
         });
+    }
+
+    private static SQLException createLossRefusal(String reason) {
+        return Schema.createRefusal(
+                "the database may have lost confirmed writes, because " + reason
+                        + "; if this server is a former primary, stop it; otherwise stop the brokers, and move the data to a new database with `fenceq backup create` and `fenceq backup restore`, so that no task ID is reused");
     }
 }

@@ -77,6 +77,15 @@ public final class LocalPostgres implements AutoCloseable {
 
     /** Replaces the data of this server, which must not be running. {@code name} is its application_name at {@code primary}. */
     void startAsStandby(LocalPostgres primary, String name) throws IOException, InterruptedException {
+        copyBaseBackup(primary, name);
+        restart();
+        primary.waitUntilTrue(
+                "SELECT count(*) > 0 FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND application_name = '"
+                        + name + "'");
+    }
+
+    /** Replaces the data of this server, which must not be running, with a copy that is configured as the standby {@code name}. */
+    void copyBaseBackup(LocalPostgres primary, String name) throws IOException, InterruptedException {
         deleteDirectory(getDataDirectory());
         runProgram(
                 "pg_basebackup",
@@ -84,10 +93,6 @@ public final class LocalPostgres implements AutoCloseable {
                 "--write-recovery-conf",
                 "--checkpoint=fast",
                 "--no-sync");
-        restart();
-        primary.waitUntilTrue(
-                "SELECT count(*) > 0 FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND application_name = '"
-                        + name + "'");
     }
 
     /** Starts on the existing data, and returns once the server accepts connections. */

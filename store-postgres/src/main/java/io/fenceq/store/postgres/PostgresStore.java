@@ -12,6 +12,7 @@ import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.WriteTimeouts;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,8 @@ public final class PostgresStore implements Store {
     private static final int MAX_WRITES_PER_TRANSACTION = 8;
     /** A broker that lacks a connection for this long sends no heartbeat, and so loses its shards. */
     private static final long RECONNECT_TIMEOUT_NANOS = 1_500_000_000;
+    /** An idle member commits at this interval, so that it detects the loss of other members' commits too. */
+    private static final long IDLE_COMMIT_INTERVAL_NANOS = 250_000_000;
     /**
      * The SQLSTATE prefixes of failures that need an operator: a rejected connection, an unsupported feature, an invalid
      * parameter, failed authentication, a missing database, a missing privilege or table, and fenceq's own refusals.
@@ -48,27 +52,44 @@ public final class PostgresStore implements Store {
     private final RequestQueue<ReadOperation, ReadResult> reads;
     private final MembershipPoller membership;
     private final TimeoutInjector timeoutInjector;
+    private final DataLossDetector lossDetector;
     private final List<SessionThread> threads = new ArrayList<>();
+    private long lastWriteNanos = System.nanoTime();
 
     /**
      * Connects in the background, and creates or migrates the schema. It retries while the server is unreachable, until
      * the result is cancelled. The result fails with an {@link IOException} if the server or fenceq refuses the other.
      *
      * @param shardCount applies only if the database holds no cluster yet
+     * @param stateDirectory keeps the evidence of confirmed commits beyond the end of this process, unless null
      */
     public static CompletableFuture<Store> connect(
-            ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount, WriteTimeouts timeouts) {
-        return connect(storeThread, url, timeouts, connection -> {
+            ScheduledExecutorService storeThread,
+            DatabaseUrl url,
+            int shardCount,
+            WriteTimeouts timeouts,
+            @Nullable Path stateDirectory) {
+        return connect(storeThread, url, timeouts, stateDirectory, connection -> {
             if (!url.acceptsAsynchronousStandbys()) DataLossDetector.checkStandbysAreSynchronous(connection);
             Schema.migrate(connection, shardCount);
         });
+    }
+
+    /** Connects without a state directory. */
+    public static CompletableFuture<Store> connect(
+            ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount, WriteTimeouts timeouts) {
+        return connect(storeThread, url, shardCount, timeouts, null);
     }
 
     /** Like {@link #connect}, but refuses the schema of an earlier release, whose brokers may still be running. */
     public static CompletableFuture<Store> connectForRestore(
             ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount) {
         return connect(
-                storeThread, url, WriteTimeouts.NONE, connection -> Schema.createIfAbsent(connection, shardCount));
+                storeThread,
+                url,
+                WriteTimeouts.NONE,
+                null,
+                connection -> Schema.createIfAbsent(connection, shardCount));
     }
 
     private interface SchemaInitializer {
@@ -79,12 +100,14 @@ public final class PostgresStore implements Store {
             ScheduledExecutorService storeThread,
             DatabaseUrl url,
             WriteTimeouts timeouts,
+            @Nullable Path stateDirectory,
             SchemaInitializer initializer) {
         CompletableFuture<Store> result = new CompletableFuture<>();
         Thread connector = new Thread(
                 () -> {
                     try {
-                        Store store = new PostgresStore(storeThread, url, waitForDatabase(url, initializer), timeouts);
+                        Store store = new PostgresStore(
+                                storeThread, url, waitForDatabase(url, stateDirectory, initializer), timeouts);
                         if (!result.complete(store)) store.close();
                     } catch (IOException | InterruptedException | RuntimeException e) {
                         result.completeExceptionally(e);
@@ -97,19 +120,19 @@ public final class PostgresStore implements Store {
         return result;
     }
 
-    private static StoreLayout waitForDatabase(DatabaseUrl url, SchemaInitializer initializer)
+    private record Database(StoreLayout layout, DataLossDetector lossDetector) {}
+
+    private static Database waitForDatabase(
+            DatabaseUrl url, @Nullable Path stateDirectory, SchemaInitializer initializer)
             throws IOException, InterruptedException {
         String loggedFailure = null;
+        Database database = null;
         while (true) {
             try {
-                StoreLayout layout;
-                try (Connection connection = Session.openConfiguredConnection(url)) {
-                    initializer.initializeSchema(connection);
-                    layout = Schema.checkDatabase(connection);
-                }
+                if (database == null) database = initializeDatabase(url, stateDirectory, initializer);
                 // A refusal of the later sessions would not stop the broker.
-                Session.open(url, layout, new DataLossDetector()).close();
-                return layout;
+                Session.open(url, database.layout(), database.lossDetector()).close();
+                return database;
             } catch (SQLException e) {
                 String state = String.valueOf(e.getSQLState());
                 if (PERMANENT_STATES.stream().anyMatch(state::startsWith)) throw describeFailure(url, e);
@@ -120,21 +143,32 @@ public final class PostgresStore implements Store {
         }
     }
 
+    private static Database initializeDatabase(
+            DatabaseUrl url, @Nullable Path stateDirectory, SchemaInitializer initializer) throws SQLException {
+        try (Connection connection = Session.openConfiguredConnection(url)) {
+            initializer.initializeSchema(connection);
+            StoreLayout layout = Schema.checkDatabase(connection);
+            WitnessFiles files =
+                    stateDirectory == null ? null : new WitnessFiles(stateDirectory, layout.clusterId(), url);
+            return new Database(layout, new DataLossDetector(files));
+        }
+    }
+
     static IOException describeFailure(DatabaseUrl url, SQLException failure) {
         return new IOException("cannot use " + url + ": " + failure.getMessage(), failure);
     }
 
     private PostgresStore(
-            ScheduledExecutorService storeThread, DatabaseUrl url, StoreLayout layout, WriteTimeouts timeouts) {
-        this.layout = layout;
+            ScheduledExecutorService storeThread, DatabaseUrl url, Database database, WriteTimeouts timeouts) {
+        layout = database.layout();
+        lossDetector = database.lossDetector();
         writes = new RequestQueue<>(storeThread, WriteResult.UNKNOWN);
         reads = new RequestQueue<>(storeThread, ReadResult.UNAVAILABLE);
         membership = new MembershipPoller(storeThread);
         timeoutInjector = new TimeoutInjector(timeouts, storeThread);
         if (timeouts.rate() > 0) LOG.warn("Fault injection is on: {}", timeouts);
         CommitTails tails = new CommitTails(layout.getShardCount());
-        var lossDetector = new DataLossDetector();
-        CommitWriter writer = new CommitWriter(tails, lossDetector);
+        CommitWriter writer = new CommitWriter(tails, lossDetector.getWitness());
         // One writer, so that requests are applied and answered in order.
         threads.add(new SessionThread(
                 "writer",
@@ -184,6 +218,7 @@ public final class PostgresStore implements Store {
             Objects.checkIndex(operation.shard(), layout.getShardCount());
             if (operation instanceof WriteOperation.Commit commit) byteCount += validateMutations(commit);
         }
+        lastWriteNanos = System.nanoTime();
         if (timeoutInjector.drawTimeout()) {
             timeoutInjector.injectTimeout(
                     byteCount,
@@ -219,6 +254,9 @@ public final class PostgresStore implements Store {
     @Override
     public void sendHeartbeat(Member member, Consumer<MembershipView> callback) {
         membership.submitHeartbeat(member, callback);
+        if (System.nanoTime() - lastWriteNanos < IDLE_COMMIT_INTERVAL_NANOS) return;
+        lastWriteNanos = System.nanoTime();
+        writes.submitRequest(List.of(), results -> {});
     }
 
     @Override
@@ -232,5 +270,6 @@ public final class PostgresStore implements Store {
         reads.close();
         membership.close();
         threads.forEach(SessionThread::close);
+        lossDetector.close();
     }
 }

@@ -61,7 +61,8 @@ final class Schema {
             }
             if (storedVersion == 0) createCluster(statement, shardCount);
             if (!hasTable(statement, "timeline")) DataLossDetector.createTable(statement);
-            if (!hasTable(statement, "server_starts")) ServerStart.createTable(statement);
+            if (!hasTable(statement, "witnesses")) Witness.createTable(statement);
+            if (!hasTable(statement, "verified_start")) ServerStart.createTable(statement);
         }
         connection.commit();
         connection.setAutoCommit(true);
@@ -73,7 +74,7 @@ final class Schema {
             long version = readVersion(statement);
             if (version == 0) {
                 migrate(connection, shardCount);
-            } else if (version < VERSION || !hasTable(statement, "server_starts")) {
+            } else if (version < VERSION || !hasTable(statement, "verified_start")) {
                 throw createRefusal("the store is not empty: it holds a cluster of an earlier release");
             } else {
                 try (PreparedStatement update = connection.prepareStatement(ADD_SHARDS_TO_UNUSED_CLUSTER)) {

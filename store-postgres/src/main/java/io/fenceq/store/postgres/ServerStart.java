@@ -3,54 +3,84 @@ package io.fenceq.store.postgres;
 import io.fenceq.store.LeaseRecord;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The epochs and last sequences, by shard, before any broker wrote to the server that started at {@code startedAt}.
- * Unlike the current leases, they still show a lost commit after another broker has taken over its shard.
+ * A restarted or promoted server that no client may use yet. The one row of {@code fenceq.verified_start} names the last
+ * start that they could use. All calls for one instance belong in one transaction.
+ *
+ * @param witnessCount the clients that were writing when the database's history ended
+ * @param missingWitnessCount those of them whose last commit nobody has looked for since {@code startedAt}
  */
-record ServerStart(OffsetDateTime startedAt, List<Long> epochs, List<Long> lastSequences) {
-    private static final int RETAINED_ROW_COUNT = 16;
+record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnessCount) {
+    /** A client was writing if its last commit is this close to the database's last. */
+    static final Duration LIVENESS_WINDOW = Duration.ofSeconds(5);
 
     /** Commits locally, because a promoted server may have no standby yet. */
-    private static final String INSERT_IF_ABSENT = """
-            WITH inserted AS (
-              INSERT INTO fenceq.server_starts
-              SELECT pg_postmaster_start_time(), array_agg(epoch ORDER BY shard), array_agg(last_sequence ORDER BY shard)
-              FROM fenceq.leases ON CONFLICT DO NOTHING RETURNING started_at
-            ), deleted AS (
-              DELETE FROM fenceq.server_starts WHERE EXISTS (SELECT FROM inserted)
-                AND started_at IN (SELECT started_at FROM fenceq.server_starts ORDER BY started_at DESC OFFSET %s)
+    private static final String LOCK_IF_UNVERIFIED = """
+            SELECT pg_postmaster_start_time(), set_config('synchronous_commit', 'local', true)
+            FROM fenceq.verified_start WHERE started_at <> pg_postmaster_start_time() FOR UPDATE""";
+
+    private static final String RECORD_WITNESSES =
+            "UPDATE fenceq.witnesses SET verified_start = pg_postmaster_start_time() WHERE id = ANY (?) RETURNING id";
+
+    private static final String COUNT_WITNESSES = """
+            SELECT count(*), count(*) FILTER (WHERE verified_start IS DISTINCT FROM pg_postmaster_start_time())
+            FROM fenceq.witnesses
+            WHERE committed_at > (SELECT max(committed_at) FROM fenceq.witnesses) - interval '%s s'""".formatted(LIVENESS_WINDOW.toSeconds());
+
+    /**
+     * Lost commits followed the last stored one, and used less than one epoch per millisecond, as does this statement. A shard
+     * can adopt the epoch of any other. The parameter bounds the effect of a wrong clock of the server. No owner has the ID 0.
+     */
+    private static final String RAISE_EPOCHS = """
+            WITH raised AS MATERIALIZED (
+              SELECT greatest(max(epoch) + 1, least(?, max(epoch) + 1000 * extract(epoch FROM clock_timestamp() - coalesce(
+                (SELECT max(committed_at) FROM fenceq.witnesses), (SELECT verified_at FROM fenceq.verified_start))))) AS epoch
+              FROM fenceq.leases
             )
-            SELECT set_config('synchronous_commit', 'local', true)""".formatted(RETAINED_ROW_COUNT - 1);
+            UPDATE fenceq.leases
+            SET epoch = raised.epoch, tenure_epoch = CASE WHEN tenure_epoch > 0 THEN raised.epoch ELSE 0 END, owner = 0
+            FROM raised RETURNING shard""";
+
+    private static final String RECORD_VERIFICATION = """
+            WITH cleared AS (UPDATE fenceq.witnesses SET committed_at = NULL WHERE committed_at IS NOT NULL)
+            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = clock_timestamp()
+            RETURNING started_at""";
 
     /** No migration, for the reason given at {@link DataLossDetector#createTable}. */
     static void createTable(Statement statement) throws SQLException {
-        statement.execute("CREATE TABLE fenceq.server_starts"
-                + " (started_at timestamptz PRIMARY KEY, epochs bigint[] NOT NULL, last_sequences bigint[] NOT NULL)");
+        statement.execute("CREATE TABLE fenceq.verified_start AS"
+                + " SELECT pg_postmaster_start_time() AS started_at, clock_timestamp() AS verified_at");
+        statement.execute("ALTER TABLE fenceq.verified_start REPLICA IDENTITY FULL");
     }
 
-    /** Every session must call this before it writes a lease. */
-    static void recordCurrentStart(Session session) throws SQLException {
-        session.executeQuery(INSERT_IF_ABSENT, row -> {});
-    }
-
-    static List<ServerStart> readStarts(Session session) throws SQLException {
+    /** Records that the database has {@code commits}. Returns null if the server's start is already verified. */
+    static @Nullable ServerStart recordWitnesses(Session session, List<Witness.Commit> commits) throws SQLException {
+        List<OffsetDateTime> startTimes = new ArrayList<>();
+        session.executeQuery(LOCK_IF_UNVERIFIED, row -> startTimes.add(row.getObject(1, OffsetDateTime.class)));
+        if (startTimes.isEmpty()) return null;
+        session.executeQuery(
+                RECORD_WITNESSES,
+                row -> {},
+                commits.stream().mapToLong(Witness.Commit::witnessId).toArray());
         List<ServerStart> starts = new ArrayList<>();
         session.executeQuery(
-                "SELECT started_at, epochs, last_sequences FROM fenceq.server_starts",
-                row -> starts.add(new ServerStart(
-                        row.getObject(1, OffsetDateTime.class),
-                        List.of((Long[]) row.getArray(2).getArray()),
-                        List.of((Long[]) row.getArray(3).getArray()))));
-        return starts;
+                COUNT_WITNESSES, row -> starts.add(new ServerStart(startTimes.get(0), row.getInt(1), row.getInt(2))));
+        return starts.get(0);
     }
 
-    boolean precedesLease(int shard, LeaseRecord lease) {
-        // A repeated restore has added the shard since this start.
-        if (shard >= epochs.size()) return lease.epoch() > 0;
-        return epochs.get(shard) < lease.epoch() || lastSequences.get(shard) < lease.lastSequence();
+    /** Ends every tenure, and moves all further task IDs above those that lost commits can have used. */
+    void raiseEpochs(Session session) throws SQLException {
+        session.executeQuery(RAISE_EPOCHS, row -> {}, LeaseRecord.deriveEpochFromClock(System.currentTimeMillis()));
+    }
+
+    /** Lets all clients use the server. */
+    void recordVerification(Session session) throws SQLException {
+        session.executeQuery(RECORD_VERIFICATION, row -> {});
     }
 }

@@ -3,31 +3,28 @@ package io.fenceq.store.postgres;
 import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
 import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
+import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,11 +35,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataLossDetectorTest {
     private static final long SEGMENT_BYTES = 16 << 20;
 
-    private final ScheduledExecutorService storeThread = Executors.newSingleThreadScheduledExecutor();
-    private final List<BlockingStore> stores = new ArrayList<>();
+    private final StoreClients clients = new StoreClients();
     private LocalPostgres primary;
     private LocalPostgres standby;
     private BlockingStore store;
+
+    /** That of {@link #store}. A client without it runs on another machine. */
+    @TempDir
+    private Path stateDirectory;
 
     /** The standby is asynchronous, and connects after the client. */
     @BeforeEach
@@ -50,7 +50,7 @@ class DataLossDetectorTest {
         primary = new LocalPostgres();
         standby = new LocalPostgres();
         primary.startAsPrimary();
-        store = connectClient(getUrl());
+        store = connectClient(getUrl(), stateDirectory);
         store.write(ACQUIRE);
         store.write(createCommit(1, "replicated"));
         standby.startAsStandby(primary, "first");
@@ -58,8 +58,7 @@ class DataLossDetectorTest {
 
     @AfterEach
     void stopServers() {
-        stores.forEach(BlockingStore::close);
-        storeThread.shutdownNow();
+        clients.close();
         primary.close();
         standby.close();
     }
@@ -97,9 +96,7 @@ class DataLossDetectorTest {
             promoteStandby(synchronous);
 
             assertRefused(getUrl(), "a standby that was not synchronous");
-            assertEquals(
-                    new WriteResult.Committed(3),
-                    connectClient(synchronous.getUrl("postgres")).write(createCommit(3, "next")));
+            assertTakesOverAndCommits(connectClient(synchronous.getUrl("postgres")), 3);
         }
     }
 
@@ -114,9 +111,7 @@ class DataLossDetectorTest {
         stopStandbyCleanly();
         standby.restart();
 
-        assertEquals(
-                new WriteResult.Committed(2),
-                connectClient(getUrl() + "&user=broker").write(createCommit(2, "next")));
+        assertTakesOverAndCommits(connectClient(getUrl() + "&user=broker"), 2);
     }
 
     /** After a crash, or without primary_conninfo, the server has the settings and state of an archive recovery. */
@@ -136,8 +131,7 @@ class DataLossDetectorTest {
         }
         standby.restart();
 
-        KnownIssue.expectFailure(
-                "it was recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl())));
+        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
     }
 
     @Test
@@ -160,7 +154,36 @@ class DataLossDetectorTest {
         store.close();
         promoteStandby(standby);
 
+        clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
+        assertRefused(getUrl(), "lost confirmed writes");
+    }
+
+    /** Nothing that any process can read differs from a lossless failover. */
+    @Test
+    void refusesFormerSynchronousStandbyWithoutAnyWitness() throws Exception {
+        setSynchronousStandby("first");
+        commitWithoutStandby();
+        store.close();
+        promoteStandby(standby);
+
         KnownIssue.expectFailure("the database was accepted", () -> assertRefused(getUrl(), "lost confirmed writes"));
+    }
+
+    @Test
+    void refusesLaggingQuorumStandbyAndAcceptsCurrentOne() throws Exception {
+        try (var current = new LocalPostgres()) {
+            current.startAsStandby(primary, "second");
+            primary.changeSetting("synchronous_standby_names", "ANY 1 (\"first\", second)");
+            standby.waitUntilTrue("SELECT synchronous_names = '{first,second}' FROM fenceq.timeline");
+            standby.kill();
+            store.write(createCommit(2, "confirmed"));
+            store.close();
+            promoteStandby(standby);
+            current.promote();
+
+            clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
+            assertTakesOverAndCommits(connectClient(current.getUrl("postgres"), stateDirectory), 3);
+        }
     }
 
     @ParameterizedTest
@@ -247,7 +270,7 @@ class DataLossDetectorTest {
         connectClient(getUrl() + "&user=delayed&acceptAsynchronousStandbys=true")
                 .write(createCommit(2, "lost"));
         promoteStandby(standby);
-        assertEquals(new WriteResult.Committed(2), connectClient(getUrl()).write(createCommit(2, "diverged")));
+        assertTakesOverAndCommits(connectClient(getUrl()), 2);
 
         executeSql(standby, "ALTER ROLE delayed LOGIN");
 
@@ -268,7 +291,7 @@ class DataLossDetectorTest {
         stopPrimaryAtEndOfSegment();
         standby.promote();
 
-        assertEquals(new WriteResult.Committed(2), connectClient(getUrl()).write(createCommit(2, "next")));
+        assertTakesOverAndCommits(connectClient(getUrl()), 2);
     }
 
     @Test
@@ -287,13 +310,38 @@ class DataLossDetectorTest {
     /** A standby that has not tried to stream since its start has the state of an archive recovery. */
     @Test
     void acceptsSynchronousStandbyThatWasDetachedBeforePromotion() throws Exception {
+        detachSynchronousStandby();
+        promoteStandby(standby);
+
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
+        assertDoesNotThrow(() -> connectClient(getUrl()));
+    }
+
+    @Test
+    void acceptsDetachedStandbyOnceLastWitnessReturns() throws Exception {
+        detachSynchronousStandby();
+        store.close();
+        promoteStandby(standby);
+
+        KnownIssue.expectFailure("recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl())));
+        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+    }
+
+    @Test
+    void refusesDetachedStandbyThatLacksCommit() throws Exception {
+        detachSynchronousStandby();
+        commitWithoutStandby();
+        store.close();
+        promoteStandby(standby);
+
+        clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
+    }
+
+    private void detachSynchronousStandby() throws Exception {
         setSynchronousStandby("first");
         standby.changeSetting("restore_command", "false");
         standby.changeSetting("primary_conninfo", "");
         standby.kill();
-        promoteStandby(standby);
-
-        KnownIssue.expectFailure("recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl())));
     }
 
     /** Leaves the standby with a restore_command, and with the WAL that an archive would have. */
@@ -348,16 +396,15 @@ class DataLossDetectorTest {
     }
 
     private BlockingStore connectClient(String url) throws Exception {
-        stores.add(new BlockingStore(
-                PostgresStore.connect(storeThread, DatabaseUrl.parse(url), 1, WriteTimeouts.NONE)
-                        .get(),
-                storeThread));
-        return stores.get(stores.size() - 1);
+        return connectClient(url, null);
+    }
+
+    private BlockingStore connectClient(String url, @Nullable Path clientStateDirectory) throws Exception {
+        return clients.connectClient(url, clientStateDirectory);
     }
 
     private void assertRefused(String url, String expectedReason) {
-        var failure = assertThrows(ExecutionException.class, () -> connectClient(url), "the database was accepted");
-        assertTrue(failure.getMessage().contains(expectedReason), failure.getMessage());
+        clients.assertRefused(url, null, expectedReason);
     }
 
     private static void executeSql(LocalPostgres server, String sql) throws SQLException {

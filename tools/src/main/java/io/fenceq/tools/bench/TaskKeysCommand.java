@@ -32,7 +32,7 @@ final class TaskKeysCommand extends StressCommand {
         long startNanos = System.nanoTime();
         StoreLocation location = StoreLocation.parse(brokers.get(0).findOption("--store"), WriteTimeouts.NONE);
         long loadedCount = TaskKeyLoader.loadTaskKeys(
-                keyCount, eventLoop -> location.connect(eventLoop, TransportSecurity.PLAINTEXT, "task-keys"));
+                keyCount, eventLoop -> location.connect(eventLoop, TransportSecurity.PLAINTEXT, "task-keys", null));
         output.accept("Loaded %,d task keys in %d s"
                 .formatted(
                         loadedCount,

@@ -1,0 +1,81 @@
+package io.fenceq.store.postgres;
+
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Numbers one client's write statements. Each stores its number in the client's row of {@code fenceq.witnesses}, which no
+ * other client raises, so a database that lacks a confirmed statement shows that permanently.
+ */
+final class Witness {
+    /** Part of every write statement. Its parameters are the fields of a {@link Commit}. */
+    static final String RECORD_COMMIT = """
+            INSERT INTO fenceq.witnesses AS w (id, commit_number, committed_at)
+            SELECT *, clock_timestamp() FROM unnest(?::bigint[], ?::bigint[]) WHERE fenceq.check_durability()
+            ON CONFLICT (id) DO UPDATE
+            SET commit_number = greatest(w.commit_number, excluded.commit_number), committed_at = excluded.committed_at""";
+
+    private static final String READ_MISSING_COMMITS = """
+            SELECT * FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+            WHERE commit_number > coalesce((SELECT commit_number FROM fenceq.witnesses WHERE id = c.id), 0)""";
+
+    /** {@code number} is 0 for a client without a commit. */
+    record Commit(long witnessId, long number) {}
+
+    private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    private final Consumer<Commit> commitListener;
+    private volatile long confirmedNumber;
+    // The writer's thread only.
+    private long sentNumber;
+
+    Witness(Consumer<Commit> commitListener) {
+        this.commitListener = commitListener;
+    }
+
+    /**
+     * No migration, for the reason given at {@link DataLossDetector#createTable}. Rows are never deleted, because an absent
+     * row is evidence of a loss. committed_at is null unless the commit followed the last verified {@link ServerStart}.
+     */
+    static void createTable(Statement statement) throws SQLException {
+        statement.execute("""
+                CREATE TABLE fenceq.witnesses
+                  (id bigint PRIMARY KEY, commit_number bigint NOT NULL, committed_at timestamptz, verified_start timestamptz)
+                WITH (fillfactor = 20, vacuum_truncate = false)""");
+    }
+
+    /** Returns those of {@code commits} that the database lacks. They must have been confirmed before this call. */
+    static List<Commit> findMissingCommits(Session session, List<Commit> commits) throws SQLException {
+        List<Commit> missingCommits = new ArrayList<>();
+        session.executeQuery(
+                READ_MISSING_COMMITS,
+                row -> missingCommits.add(new Commit(row.getLong(1), row.getLong(2))),
+                Columns.toParameters(toColumns(commits)));
+        return missingCommits;
+    }
+
+    /** Returns the parameters of the next {@link #RECORD_COMMIT}. */
+    Columns startCommit() {
+        return toColumns(List.of(new Commit(id, ++sentNumber)));
+    }
+
+    /** The last started commit has succeeded, also on the synchronous standbys. */
+    void confirmCommit() {
+        confirmedNumber = sentNumber;
+        commitListener.accept(getLastCommit());
+    }
+
+    /** Thread safe. */
+    Commit getLastCommit() {
+        return new Commit(id, confirmedNumber);
+    }
+
+    private static Columns toColumns(List<Commit> commits) {
+        var columns = new Columns(long.class, long.class);
+        for (Commit commit : commits) columns.addRow(commit.witnessId(), commit.number());
+        return columns;
+    }
+}

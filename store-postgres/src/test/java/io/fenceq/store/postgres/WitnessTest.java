@@ -1,0 +1,183 @@
+package io.fenceq.store.postgres;
+
+import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
+import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
+import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.Member;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.RequiresPostgres;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Crashes, and starts on an earlier copy of the server's files, which the database alone cannot tell apart. */
+@RequiresPostgres
+class WitnessTest {
+    /** The task IDs of lower epochs are below 2^53. */
+    private static final long SMALL_ID_EPOCH_LIMIT = 1L << 33;
+
+    private final StoreClients clients = new StoreClients();
+    private LocalPostgres server;
+    private LocalPostgres copy;
+    private BlockingStore store;
+    private String url;
+
+    @TempDir
+    private Path stateDirectory;
+
+    @BeforeEach
+    void startServer() throws Exception {
+        server = new LocalPostgres();
+        copy = new LocalPostgres();
+        server.startAsPrimary();
+        url = server.getUrl("postgres").replace("//", "//127.0.0.1:" + copy.getPort() + ",");
+        store = clients.connectClient(url, stateDirectory);
+        store.write(ACQUIRE);
+    }
+
+    @AfterEach
+    void stopServers() {
+        clients.close();
+        server.close();
+        copy.close();
+    }
+
+    @Test
+    void refusesEarlierCopyAfterClientRestart() throws Exception {
+        copyFiles();
+        store.write(createCommit(1, "lost"));
+        store.close();
+        replaceServerWithCopy();
+
+        clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
+        clients.assertRefused(url, null, "lacks commits that a broker has seen");
+    }
+
+    @Test
+    void detectsLossThroughIdleMember() throws Exception {
+        BlockingStore idleClient = clients.connectClient(url, null);
+        copyFiles();
+        store.write(createCommit(1, "lost"));
+        store.close();
+        var member = new Member("idle", 1, "127.0.0.1:1", "127.0.0.1:2", false);
+        BlockingStore.retryUntil(
+                () -> {
+                    idleClient.sendHeartbeatsUntil(member, view -> true);
+                    return assertDoesNotThrow(this::countWitnesses);
+                },
+                witnessCount -> witnessCount == 2);
+        replaceServerWithCopy();
+
+        copy.waitUntilTrue("SELECT loss_reason LIKE 'it lacks commits%' FROM fenceq.timeline");
+    }
+
+    @Test
+    void opensNoSessionBeforeLastWitnessHasCheckedServer() throws Exception {
+        var layout = store.callOnStoreThread(Store::getLayout);
+        store.close();
+        server.kill();
+        server.restart();
+        Executable openSession = () -> Session.open(DatabaseUrl.parse(url), layout, new DataLossDetector(null))
+                .close();
+
+        String message = assertThrows(SQLException.class, openSession).getMessage();
+        assertTrue(message.contains("1 of its clients have yet to check"), message);
+        clients.connectClient(url, stateDirectory);
+        assertDoesNotThrow(openSession);
+    }
+
+    /** The lost history includes a server start that has raised the epochs too. */
+    @Test
+    void reusesNoEpochOfUndetectedLoss() throws Exception {
+        store.close();
+        copyFiles();
+        server.kill();
+        server.restart();
+        long lostEpoch = 0;
+        try (BlockingStore lostClient = clients.connectClient(url, stateDirectory)) {
+            for (int sequence = 1; sequence <= 10; sequence++)
+                lostEpoch = assertTakesOverAndCommits(lostClient, sequence);
+        }
+        replaceServerWithCopy();
+
+        long epoch = assertTakesOverAndCommits(clients.connectClient(url, null), 1);
+
+        assertTrue(epoch > lostEpoch && epoch < SMALL_ID_EPOCH_LIMIT, "epoch=" + epoch + ", lostEpoch=" + lostEpoch);
+    }
+
+    @Test
+    void keepsTenureThroughCrashUnlessWitnessIsMissing() throws Exception {
+        server.kill();
+        server.restart();
+        assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "kept")));
+
+        try (BlockingStore missingClient = clients.connectClient(url, null)) {
+            missingClient.write(WriteOperation.createLeaseProbe(0));
+        }
+        server.kill();
+        server.restart();
+
+        assertInstanceOf(WriteResult.Fenced.class, store.write(createCommit(2, "fenced")));
+        assertTakesOverAndCommits(store, 2);
+    }
+
+    @Test
+    void recordsNoLossAfterTrialRunOnCopyUnderAnotherUrl(@TempDir Path trialStateDirectory) throws Exception {
+        copyFiles();
+        copy.restart();
+        try (BlockingStore trialClient = clients.connectClient(copy.getUrl("postgres"), trialStateDirectory)) {
+            assertTakesOverAndCommits(trialClient, 1);
+        }
+        copy.kill();
+
+        clients.assertRefused(url, trialStateDirectory, "under another URL");
+        assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "next")));
+    }
+
+    @Test
+    void ignoresDamagedFileAndUnusableStateDirectory() throws Exception {
+        store.close();
+        Path file;
+        try (Stream<Path> paths = Files.walk(stateDirectory)) {
+            file = paths.filter(Files::isRegularFile).findFirst().orElseThrow();
+        }
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+
+        assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 1);
+        assertTakesOverAndCommits(clients.connectClient(url, file), 2);
+    }
+
+    private void copyFiles() throws Exception {
+        copy.copyBaseBackup(server, "pg_basebackup");
+        Files.delete(copy.getDataDirectory().resolve("standby.signal"));
+    }
+
+    private void replaceServerWithCopy() throws Exception {
+        server.kill();
+        copy.restart();
+    }
+
+    private long countWitnesses() throws SQLException {
+        try (Connection connection = server.openConnection("postgres")) {
+            return Schema.queryLong(connection.createStatement(), "SELECT count(*) FROM fenceq.witnesses");
+        }
+    }
+}

@@ -1,5 +1,12 @@
 import type { Link, LinkListener, LinkOpener } from "./grpc-link.js";
-import { ClientFrame, createProblemResponse, type Request, type Response } from "./protocol.js";
+import {
+  type CallOrder,
+  ClientFrame,
+  createProblemResponse,
+  type Problem,
+  type Request,
+  type Response,
+} from "./protocol.js";
 import { ResponseTimer, type SentRequest } from "./response-timer.js";
 import { getTimeMillis } from "./time.js";
 
@@ -12,6 +19,9 @@ export interface Exchange {
   deadlineMillis: number;
   /** Called before the request is written. If it returns false, the request is dropped without a response. */
   confirmSend?(nowMillis: number): boolean;
+  /** Returns the problem with which the exchange ends instead of being sent. */
+  findRefusal?(): Problem | undefined;
+  getCallOrder?(nowMillis: number): CallOrder | undefined;
   /** With `isStreamLost`, a retry needs no backoff beyond the reconnection. */
   onResponse(response: Response, isStreamLost: boolean): void;
 }
@@ -35,6 +45,8 @@ export class BrokerStream {
   private hasIncompleteFrame = false;
   private hasTaskSinceLastTick = false;
   private lastRequestId = 0;
+  /** A broker of 0.4.0 refuses `Request.callOrder`. */
+  private acceptsCallOrder = false;
 
   constructor(
     readonly address: string,
@@ -52,6 +64,7 @@ export class BrokerStream {
         this.hasIncompleteFrame = false;
         this.hasTaskSinceLastTick ||= frame.tasks.length > 0;
         this.incarnation ??= frame.broker?.incarnation;
+        this.acceptsCallOrder ||= frame.clusterId !== undefined;
         this.isSlow = frame.slow ?? this.isSlow;
         listener.onFrame(frame);
       },
@@ -86,6 +99,11 @@ export class BrokerStream {
     }
     for (const exchange of exchanges.splice(0, requestCount)) {
       if (exchange.confirmSend?.(nowMillis) === false) continue;
+      const problem = exchange.findRefusal?.();
+      if (problem) {
+        exchange.onResponse({ id: 0, problem }, false);
+        continue;
+      }
       if (exchange.byteCount > MAX_REQUEST_BYTES) {
         // The broker would close the stream, and with it the other requests.
         const detail = `the request has ${exchange.byteCount} bytes; the limit is ${MAX_REQUEST_BYTES}`;
@@ -93,7 +111,8 @@ export class BrokerStream {
         continue;
       }
       this.exchangesById.set(++this.lastRequestId, { exchange, frameBytes, waitedMillis: 0 });
-      frame.requests.push({ ...exchange.request, id: this.lastRequestId });
+      const callOrder = this.acceptsCallOrder ? exchange.getCallOrder?.(nowMillis) : undefined;
+      frame.requests.push({ callOrder, ...exchange.request, id: this.lastRequestId });
     }
   }
 

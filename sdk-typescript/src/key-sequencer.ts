@@ -18,6 +18,14 @@ const LOOKUP_TIMEOUT_MILLIS = 1_000;
 
 const UNRESOLVED_PREDECESSOR = createProblem("UNAVAILABLE", "an earlier task of its ordering key is unresolved");
 
+/** Its repeat passes the markers after `firstCallIndex`, up to `maxPassedCallIndex`. */
+interface CommittedTask {
+  contentDigest?: string;
+  firstCallIndex: number;
+  firstCallMillis: number;
+  maxPassedCallIndex: number;
+}
+
 /**
  * Keeps call order per ordering group and ordering key, by one rule: a task's first call fixes its position in its key,
  * and the position stays until the task is committed or the key is resumed. Repeats, duplicates and refusals neither
@@ -33,10 +41,7 @@ export class KeySequencer {
   private readonly positionsByKey = new Map<string, TaskPosition[]>();
   private readonly positionsByTask = new Map<string, TaskPosition>();
   /** The tasks that a lookup has found. They outlast the suspension, until a repeat of the failed call succeeds. */
-  private readonly committedMarkersByTask = new Map<
-    string,
-    { contentDigest?: string; firstCallIndex: number; maxPassedCallIndex: number }
-  >();
+  private readonly committedMarkersByTask = new Map<string, CommittedTask>();
   private markerCount = 0;
   private changedKeys = new Set<string>();
   private areAllKeysSuspended = false;
@@ -96,11 +101,12 @@ export class KeySequencer {
 
   /**
    * After a restore, the replay of a confirmed task would look like a new task, and the repeat of a later, failed one
-   * would overtake it. So a suspended key refuses both until it is resumed.
+   * would overtake it. So a suspended key refuses both until it is resumed. An owner refuses such a repeat too, which
+   * covers a recovery, and a client that has never reached the old cluster.
    */
   requireResumeOfMarkers(): void {
     this.committedMarkersByTask.clear();
-    for (const position of this.positionsByTask.values()) position.requiresResume ||= position.isMarker();
+    for (const position of this.positionsByTask.values()) position.requiresResume ||= position.hasEndedFirstCall();
   }
 
   /**
@@ -118,6 +124,7 @@ export class KeySequencer {
           other.firstCallIndex > task.firstCallIndex &&
           other.firstCallIndex <= task.maxPassedCallIndex),
     );
+    if (positions[index] !== position) position.firstCallMillis = task.firstCallMillis;
     position.firstCallIndex = positions[index].firstCallIndex;
     positions.splice(positions.indexOf(position), 1);
     positions.splice(index, 0, position);
@@ -256,16 +263,17 @@ export class KeySequencer {
 
   private recordCommittedTask(marker: TaskPosition): void {
     this.removeMarker(marker);
-    this.addCommittedTask(marker.taskId, marker.contentDigest, marker.firstCallIndex, Infinity);
+    const { contentDigest, firstCallIndex, firstCallMillis } = marker;
+    this.addCommittedTask(marker.taskId, {
+      contentDigest,
+      firstCallIndex,
+      firstCallMillis,
+      maxPassedCallIndex: Infinity,
+    });
   }
 
-  private addCommittedTask(
-    taskId: string,
-    contentDigest: string | undefined,
-    firstCallIndex: number,
-    maxPassedCallIndex: number,
-  ): void {
-    this.committedMarkersByTask.set(taskId, { contentDigest, firstCallIndex, maxPassedCallIndex });
+  private addCommittedTask(taskId: string, task: CommittedTask): void {
+    this.committedMarkersByTask.set(taskId, task);
     const [oldestTaskId] = this.committedMarkersByTask.keys();
     if (this.committedMarkersByTask.size > MAX_COMMITTED_MARKERS) this.committedMarkersByTask.delete(oldestTaskId);
   }
@@ -307,7 +315,8 @@ export class KeySequencer {
       batch.length === 1
         ? { id: 0, enqueueTask: batch[0].task }
         : { id: 0, enqueueTasks: { tasks: batch.map((entry) => entry.task) } };
-    this.caller.call({ operation, request, byteCount, deadlineMillis }, callback);
+    const position = batch[0].task.orderingKey === undefined ? undefined : this.getPosition(batch[0]);
+    this.caller.call({ operation, request, byteCount, deadlineMillis, position }, callback);
   }
 
   private confirmBatch(key: string, batch: PendingEnqueue[], response: Response): void {
@@ -323,11 +332,16 @@ export class KeySequencer {
       }
       position.calls = position.calls.filter((other) => other.state !== "FINISHED");
       if (position.calls.length === 0) {
-        const { firstCallIndex } = this.committedMarkersByTask.get(position.taskId) ?? position;
+        const { firstCallIndex, firstCallMillis } = this.committedMarkersByTask.get(position.taskId) ?? position;
         this.removePosition(position);
         // Another failed call with this task may still be repeated.
         if (firstCallIndex !== call.callIndex)
-          this.addCommittedTask(position.taskId, digestContent(call.task), firstCallIndex, this.lastCallIndex);
+          this.addCommittedTask(position.taskId, {
+            contentDigest: digestContent(call.task),
+            firstCallIndex,
+            firstCallMillis,
+            maxPassedCallIndex: this.lastCallIndex,
+          });
         removedCount++;
       } else {
         // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
@@ -347,7 +361,10 @@ export class KeySequencer {
       const position = this.getPosition(call);
       position.isSent = false;
       position.mayBeApplied ||= mayBeApplied;
-      if (batch.length === 1 || call.atomicBatch || (call === oldestCall && problem.retryable)) {
+      if (problem.precedesDataLoss) {
+        call.state = "WAITING";
+        position.requiresResume = true;
+      } else if (batch.length === 1 || call.atomicBatch || (call === oldestCall && problem.retryable)) {
         if (problem.code === "QUEUE_NOT_FOUND") this.groups.forgetQueue(position.queue);
         this.fail(call, problem);
       } else {

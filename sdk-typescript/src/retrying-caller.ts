@@ -3,6 +3,7 @@ import { countDueElements, insertByDeadline } from "./deadline-order.js";
 import type { RequestRouter } from "./request-router.js";
 import { createProblem, type Operation, type Problem, type Request, type Response } from "./protocol.js";
 import { RetryPolicy } from "./retry-policy.js";
+import type { TaskPosition } from "./task-position.js";
 import { getTimeMillis, schedule } from "./time.js";
 
 /** No enqueue waits longer at a broker, so a longer timeout is not sent. */
@@ -14,6 +15,8 @@ export interface Call {
   readonly operation: Operation;
   readonly request: Request;
   readonly byteCount: number;
+  /** Of the first task of an enqueue with an ordering key. */
+  readonly position?: TaskPosition;
   readonly deadlineMillis: number;
 }
 
@@ -76,7 +79,14 @@ export class RetryingCaller {
       callback({ id: 0, problem }, mayBeApplied);
     };
     const { request, byteCount, deadlineMillis } = call;
-    const exchange: Exchange = { request, byteCount, deadlineMillis, onResponse };
+    const exchange: Exchange = {
+      request,
+      byteCount,
+      deadlineMillis,
+      onResponse,
+      findRefusal: () => call.position?.findRefusal(),
+      getCallOrder: (nowMillis) => call.position?.getCallOrder(nowMillis),
+    };
     const send = () => {
       const timeoutMillis = Math.max(1, Math.ceil(deadlineMillis - getTimeMillis()));
       if (timeoutMillis < MAX_SENT_TIMEOUT_MILLIS && call.operation.startsWith("enqueue")) {

@@ -1,5 +1,9 @@
 import type { FenceqError } from "./errors.js";
-import type { EnqueueTaskRequest, EnqueueTaskResponse } from "./protocol.js";
+import type { CallOrder, EnqueueTaskRequest, EnqueueTaskResponse, Problem } from "./protocol.js";
+import { getTimeMillis } from "./time.js";
+
+/** No restore or recovery is faster, so a younger enqueue needs no CallOrder. */
+const MIN_SENT_AGE_MILLIS = 100;
 
 /** One call that enqueues a task. */
 export class PendingEnqueue {
@@ -39,6 +43,7 @@ export class TaskPosition {
   calls: PendingEnqueue[] = [];
   /** The `callIndex` by which the positions of a key are sorted. */
   firstCallIndex: number;
+  firstCallMillis = getTimeMillis();
   isSent = false;
   isRemoved = false;
   mayBeApplied = false;
@@ -62,6 +67,22 @@ export class TaskPosition {
     this.orderingKey = task.orderingKey ?? "";
     this.taskKey = task.taskKey;
     this.firstCallIndex = callIndex;
+  }
+
+  /** Returns whether the position has outlasted the call that fixed it. */
+  hasEndedFirstCall(): boolean {
+    return this.calls.at(0)?.callIndex !== this.firstCallIndex;
+  }
+
+  /** Returns why a request that begins with this task must no longer be sent. */
+  findRefusal(): Problem | undefined {
+    if (!this.requiresResume) return undefined;
+    return { code: "UNAVAILABLE", retryable: false, precedesDataLoss: true, detail: "the cluster has been restored" };
+  }
+
+  getCallOrder(nowMillis: number): CallOrder | undefined {
+    const ageMillis = Math.floor(nowMillis - this.firstCallMillis);
+    return ageMillis < MIN_SENT_AGE_MILLIS ? undefined : { ageMillis, repeat: this.hasEndedFirstCall() };
   }
 
   /** Returns whether every call has failed, so that the position suspends the later ones. */

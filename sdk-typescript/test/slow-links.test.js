@@ -229,28 +229,55 @@ test("a resumed worker claims no lost hand-out beyond its slots", async (context
   assert.equal(heldCount, 1);
 });
 
-test("known issue: a replay that starts before the connection to a restored cluster keeps its order", async (context) => {
+/** Returns a producer whose enqueue of "refund" has failed. New streams announce `cluster.clusterId`. */
+async function failRefund(context, cluster) {
   const brokers = new ScriptedBrokers(createManualClock(context));
-  let clusterId = "1";
   const producer = new Producer(SETTINGS, (address, listener) => {
-    queueMicrotask(() => listener.onFrame(ServerFrame.create({ clusterId })));
+    queueMicrotask(() => listener.onFrame(ServerFrame.create(cluster)));
     return brokers.openLink(address, listener);
   });
   const enqueueTask = (taskKey) =>
-    void producer.enqueueTask("q", { taskKey, orderingKey: "k", payload: "" }).catch(() => {});
-  enqueueTask("refund");
+    producer.enqueueTask("q", { taskKey, orderingKey: "k", payload: "" }).catch((error) => error.message);
+  void enqueueTask("refund");
   const stream = await brokers.advanceTime(200);
   stream.respond(stream.requests[0], { problem: createProblem("PERMISSION_DENIED", "") });
   await brokers.advanceTime();
+  return { brokers, producer, stream, enqueueTask };
+}
+
+test("a replay that starts before the connection to a restored cluster keeps its order", async (context) => {
+  const cluster = { clusterId: "1" };
+  const { brokers, stream, enqueueTask } = await failRefund(context, cluster);
   stream.isSilent = true;
-  clusterId = "2";
-  ["charge", "refund"].forEach(enqueueTask);
+  cluster.clusterId = "2";
+  const results = ["charge", "refund"].map(enqueueTask);
   const next = await brokers.advanceTime(1_500);
   assert.notEqual(next, stream);
 
-  const firstTasks = next.requests.map((request) => request.enqueueTask ?? request.enqueueTasks?.tasks[0]);
-  const message = "refund was sent before charge";
-  await assert.rejects(async () => assert.ok(!firstTasks.some((task) => task?.taskKey === "refund"), message), {
-    message,
-  });
+  assert.deepEqual(next.requests, []);
+  for (const result of results) assert.match(await result, /failed; call resumeOrderingKey/);
+});
+
+test("a key whose repeat precedes a data loss requires a resume", async (context) => {
+  const { brokers, producer, stream, enqueueTask } = await failRefund(context, { clusterId: "1" });
+  const result = enqueueTask("refund");
+  await brokers.advanceTime();
+  const { ageMillis, repeat } = stream.requests[1].callOrder;
+  assert.ok(repeat && ageMillis >= 200);
+  stream.respond(stream.requests[1], { problem: { code: "UNAVAILABLE", retryable: false, precedesDataLoss: true } });
+
+  assert.match(await result, /failed; call resumeOrderingKey/);
+  assert.match(await enqueueTask("refund"), /failed; call resumeOrderingKey/);
+  producer.sequencer.resumeAllKeys();
+  void enqueueTask("refund");
+  await brokers.advanceTime();
+  assert.equal(stream.requests[2].callOrder, undefined);
+});
+
+test("a broker of an earlier release gets no callOrder", async (context) => {
+  const { brokers, stream, enqueueTask } = await failRefund(context, {});
+  void enqueueTask("refund");
+  await brokers.advanceTime();
+
+  assert.equal(stream.requests[1].callOrder, undefined);
 });

@@ -1,10 +1,12 @@
 package io.fenceq.client;
 
+import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One try of a request. It ends with exactly one call of {@link #onResponse}, unless the connection is closed. */
 abstract class Exchange {
@@ -32,6 +34,15 @@ abstract class Exchange {
     /** Returns whether the request is no longer worth sending. If it is not sent, it gets no response. */
     boolean isAbandoned() {
         return false;
+    }
+
+    /** Sets the fields of {@link #request} that depend on {@code stream} or the time. */
+    void prepareRequest(BrokerStream stream, long nowMillis) {}
+
+    /** Returns the problem with which the exchange ends instead of being sent, or null. */
+    @Nullable
+    Problem findRefusal() {
+        return null;
     }
 
     /** Called before {@code sentRequest} is written. */

@@ -45,7 +45,8 @@ final class KeySequencer {
     }
 
     /** Its repeat passes the markers after {@code firstCallIndex}, up to {@code maxPassedCallIndex}. */
-    private record CommittedTask(long contentDigest, long firstCallIndex, long maxPassedCallIndex) {}
+    private record CommittedTask(
+            long contentDigest, long firstCallIndex, long firstCallMillis, long maxPassedCallIndex) {}
 
     /** Beyond this many markers, all keys are suspended, because dropping a marker could reorder its key. */
     static final int MAX_MARKERS = 500_000;
@@ -101,7 +102,7 @@ final class KeySequencer {
             needsScan = previous == null
                     || previous.calls.isEmpty()
                     || !previous.getQueue().equals(enqueue.getQueue());
-            position = new TaskPosition(enqueue.getTaskId(), enqueue.callIndex);
+            position = new TaskPosition(enqueue.getTaskId(), enqueue.callIndex, environment.getTimeMillis());
             positions.add(position);
             positionsByTask.put(position.taskId, position);
         } else if (position.isMarker()) {
@@ -138,6 +139,7 @@ final class KeySequencer {
                         || (other.isMarker()
                                 && other.firstCallIndex > task.firstCallIndex()
                                 && other.firstCallIndex <= task.maxPassedCallIndex()));
+        if (positions.get(index) != position) position.firstCallMillis = task.firstCallMillis();
         position.firstCallIndex = positions.get(index).firstCallIndex;
         positions.remove(position);
         positions.add(index, position);
@@ -164,11 +166,12 @@ final class KeySequencer {
 
     /**
      * After a restore, the replay of a confirmed task would look like a new task, and the repeat of a later, failed one
-     * would overtake it. So a suspended key refuses both until it is resumed.
+     * would overtake it. So a suspended key refuses both until it is resumed. An owner refuses such a repeat too, which
+     * covers a recovery, and a client that has never reached the old cluster.
      */
     void requireResumeOfMarkers() {
         committedMarkersByTask.clear();
-        for (TaskPosition position : positionsByTask.values()) position.requiresResume |= position.isMarker();
+        for (TaskPosition position : positionsByTask.values()) position.requiresResume |= position.hasEndedFirstCall();
     }
 
     void resumeAllKeys() {
@@ -306,7 +309,9 @@ final class KeySequencer {
 
     private void recordCommittedTask(TaskPosition marker) {
         removeMarker(marker);
-        addCommittedTask(marker.taskId, new CommittedTask(marker.contentDigest, marker.firstCallIndex, Long.MAX_VALUE));
+        addCommittedTask(
+                marker.taskId,
+                new CommittedTask(marker.contentDigest, marker.firstCallIndex, marker.firstCallMillis, Long.MAX_VALUE));
     }
 
     private void addCommittedTask(PendingEnqueue.TaskId taskId, CommittedTask task) {
@@ -342,7 +347,7 @@ final class KeySequencer {
             request.setEnqueueTasks(tasks);
         }
         PendingEnqueue oldestCall = Collections.min(batch, Comparator.comparingLong(call -> call.deadlineMillis));
-        caller.call(request, oldestCall.deadlineMillis, (response, mayBeApplied) -> {
+        caller.enqueueTasks(request, getPosition(batch.get(0)), oldestCall.deadlineMillis, (response, mayBeApplied) -> {
             if (response.hasProblem()) failBatch(batch, oldestCall, response.getProblem(), mayBeApplied);
             else confirmBatch(key, batch, response);
         });
@@ -368,10 +373,12 @@ final class KeySequencer {
                 // Another failed call with this task may still be repeated.
                 CommittedTask task = committedMarkersByTask.get(position.taskId);
                 long firstCallIndex = task == null ? position.firstCallIndex : task.firstCallIndex();
+                long firstCallMillis = task == null ? position.firstCallMillis : task.firstCallMillis();
                 removePosition(position);
                 if (firstCallIndex != call.callIndex)
                     addCommittedTask(
-                            position.taskId, new CommittedTask(digestContent(call), firstCallIndex, lastCallIndex));
+                            position.taskId,
+                            new CommittedTask(digestContent(call), firstCallIndex, firstCallMillis, lastCallIndex));
                 removedCount++;
             } else {
                 // The remaining calls reuse the task key for another payload. Their conflict suspends only later calls.
@@ -392,7 +399,12 @@ final class KeySequencer {
             TaskPosition position = getPosition(call);
             position.isSent = false;
             position.mayBeApplied |= mayBeApplied;
-            if (batch.size() == 1 || call.atomicBatch != null || (call == oldestCall && problem.getRetryable())) {
+            if (problem.getPrecedesDataLoss()) {
+                call.state = PendingEnqueue.State.WAITING;
+                position.requiresResume = true;
+            } else if (batch.size() == 1
+                    || call.atomicBatch != null
+                    || (call == oldestCall && problem.getRetryable())) {
                 if (problem.getCode() == ErrorCode.QUEUE_NOT_FOUND) groups.forgetQueue(call.getQueue());
                 fail(call, problem);
             } else {

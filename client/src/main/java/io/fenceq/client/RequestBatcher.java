@@ -3,7 +3,9 @@ package io.fenceq.client;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,6 +57,13 @@ final class RequestBatcher {
                 exchanges.remove();
                 continue;
             }
+            Problem refusal = exchange.findRefusal();
+            if (refusal != null) {
+                exchanges.remove();
+                exchange.onResponse(Response.newBuilder().setProblem(refusal).build(), false);
+                continue;
+            }
+            exchange.prepareRequest(stream, nowMillis);
             Request request = exchange.request.setId(requestIds.getAsLong()).build();
             int requestBytes = request.getSerializedSize();
             if (frameBytes > 0 && frameBytes + requestBytes > MAX_FRAME_BYTES) break;

@@ -7,6 +7,7 @@ import com.google.common.collect.SortedSetMultimap;
 import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
@@ -42,6 +43,9 @@ final class RetryingCaller {
     /** A call yields only to one that is older by more than the longest backoff. */
     private static final long MIN_YIELD_AGE_MILLIS = 3_000;
 
+    /** No restore or recovery is faster, so a younger enqueue needs no {@link CallOrder}. */
+    private static final long MIN_SENT_AGE_MILLIS = 100;
+
     private final ClientEnvironment environment;
     private final RequestRouter router;
     private final RetryPolicy retryPolicy;
@@ -59,7 +63,12 @@ final class RetryingCaller {
     }
 
     void call(Request.Builder request, long deadlineMillis, Callback callback) {
-        new RetryingCall(request, deadlineMillis, callback).send();
+        new RetryingCall(request, null, deadlineMillis, callback).send();
+    }
+
+    /** Sends an enqueue whose first task has {@code position}. */
+    void enqueueTasks(Request.Builder request, TaskPosition position, long deadlineMillis, Callback callback) {
+        new RetryingCall(request, position, deadlineMillis, callback).send();
     }
 
     /** A scheduled retry. Another call can take it over. */
@@ -81,15 +90,35 @@ final class RetryingCaller {
         private final long callIndex = callCount++;
         private final long callDeadlineMillis;
         private final Callback callback;
+        private final @Nullable TaskPosition position;
         private int retryCount;
         private boolean mayBeApplied;
         private boolean hasYielded;
         private @Nullable Backoff backoff;
 
-        RetryingCall(Request.Builder request, long deadlineMillis, Callback callback) {
+        RetryingCall(Request.Builder request, @Nullable TaskPosition position, long deadlineMillis, Callback callback) {
             super(request, deadlineMillis);
             this.callDeadlineMillis = deadlineMillis;
+            this.position = position;
             this.callback = callback;
+        }
+
+        @Override
+        @Nullable
+        Problem findRefusal() {
+            return position != null && position.requiresResume ? Problems.PRECEDES_DATA_LOSS : null;
+        }
+
+        @Override
+        void prepareRequest(BrokerStream stream, long nowMillis) {
+            if (position == null) return;
+            long ageMillis = nowMillis - position.firstCallMillis;
+            if (stream.acceptsCallOrder() && ageMillis >= MIN_SENT_AGE_MILLIS) {
+                request.setCallOrder(
+                        CallOrder.newBuilder().setAgeMillis(ageMillis).setRepeat(position.hasEndedFirstCall()));
+            } else {
+                request.clearCallOrder();
+            }
         }
 
         void send() {

@@ -12,6 +12,8 @@ final class TaskPosition {
     /** The {@link PendingEnqueue#callIndex} by which the positions of a key are sorted. */
     long firstCallIndex;
 
+    long firstCallMillis;
+
     boolean isSent;
     boolean isRemoved;
     boolean mayBeApplied;
@@ -36,15 +38,21 @@ final class TaskPosition {
     /** The order of the key is no longer known, so committing this task must not end the suspension. */
     boolean requiresResume;
 
-    TaskPosition(PendingEnqueue.TaskId taskId, long firstCallIndex) {
+    TaskPosition(PendingEnqueue.TaskId taskId, long firstCallIndex, long firstCallMillis) {
         this.taskId = taskId;
         this.firstCallIndex = firstCallIndex;
+        this.firstCallMillis = firstCallMillis;
         this.causeQueue = taskId.queue();
     }
 
     /** Returns whether every call has failed, so that the position suspends the later ones. */
     boolean isMarker() {
         return calls.isEmpty() && !isRemoved;
+    }
+
+    /** Returns whether the position has outlasted the call that fixed it. */
+    boolean hasEndedFirstCall() {
+        return calls.isEmpty() || calls.element().callIndex != firstCallIndex;
     }
 
     String getQueue() {

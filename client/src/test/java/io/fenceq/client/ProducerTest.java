@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -22,7 +23,6 @@ import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
-import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -242,16 +242,44 @@ class ProducerTest {
     @Test
     void keepsOrderOfReplayThatStartsBeforeConnectionToRestoredCluster() {
         failRefundAndDisconnect();
-        enqueue("q", "charge", "k");
-        enqueue("q", "refund", "k");
+        var results = List.of(enqueue("q", "charge", "k"), enqueue("q", "refund", "k"));
         getStream().deliver(ServerFrame.newBuilder().setClusterId(2));
 
-        KnownIssue.expectFailure(
-                "refund was sent before charge",
-                () -> assertTrue(
-                        getStream().takeRequests().stream()
-                                .noneMatch(request -> listTaskKeys(request).indexOf("refund") == 0),
-                        "refund was sent before charge"));
+        assertEquals(List.of(), getStream().takeRequests());
+        for (var result : results) assertInstanceOf(OrderingKeySuspendedException.class, getFailure(result));
+    }
+
+    @Test
+    void requiresResumeOfKeyWhoseRepeatPrecedesDataLoss() {
+        failRefundAndDisconnect();
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
+        environment.advance(200);
+        var result = enqueue("q", "refund", "k");
+        Request repeat = takeEnqueue("refund");
+        assertEquals(CallOrder.newBuilder().setAgeMillis(200).setRepeat(true).build(), repeat.getCallOrder());
+        getStream()
+                .deliver(ServerFrame.newBuilder()
+                        .addResponses(
+                                Response.newBuilder().setId(repeat.getId()).setProblem(Problems.PRECEDES_DATA_LOSS)));
+
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(result));
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(enqueue("q", "refund", "k")));
+        producer.resumeAllOrderingKeys();
+        enqueue("q", "refund", "k");
+        assertFalse(takeEnqueue("refund").hasCallOrder());
+    }
+
+    @Test
+    void sendsNoCallOrderToBrokerOfEarlierRelease() {
+        failRefundAndDisconnect();
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
+        environment.advance(200);
+        enqueue("q", "refund", "k");
+        assertTrue(takeEnqueue("refund").hasCallOrder());
+        getStream().disconnect();
+        getStream().deliver(ServerFrame.newBuilder());
+
+        assertFalse(takeEnqueue("refund").hasCallOrder());
     }
 
     /** The cluster with ID 1 confirms "charge" and refuses "refund". */

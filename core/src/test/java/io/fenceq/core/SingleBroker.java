@@ -208,6 +208,11 @@ final class SingleBroker implements Clock {
 
     /** Restarts a second later, with the shards of {@code isRestored} as of {@code snapshot} and marked. */
     void restoreShards(List<WriteOperation> snapshot, IntPredicate isRestored) {
+        restoreShards(snapshot, isRestored, 0);
+    }
+
+    /** The broker starts {@code startDelayMillis} after the shards are marked. */
+    void restoreShards(List<WriteOperation> snapshot, IntPredicate isRestored, long startDelayMillis) {
         pauseMillis(1_000);
         writes = Stream.concat(
                         snapshot.stream().filter(write -> isRestored.test(write.shard())),
@@ -220,6 +225,7 @@ final class SingleBroker implements Clock {
                 .filter(isRestored)
                 .forEach(shard ->
                         writes.addAll(DataLossMarker.createOperations(shard, state.getLease(shard), epoch, epoch)));
+        pauseMillis(startDelayMillis);
         restartWithWrites(writes);
     }
 

@@ -8,6 +8,14 @@ import io.grpc.protobuf.ProtoUtils;
 
 /** Creates typed errors. */
 public final class Problems {
+    /** See {@code CallOrder}. */
+    public static final Problem PRECEDES_DATA_LOSS = Problem.newBuilder()
+            .setCode(ErrorCode.UNAVAILABLE)
+            .setPrecedesDataLoss(true)
+            .setDetail(
+                    "the task's first call precedes a restore or recovery, which may have lost earlier tasks of its key")
+            .build();
+
     /** The trailer that carries the problem of a failed unary gRPC call. */
     public static final Metadata.Key<Problem> TRAILER =
             Metadata.Key.of("fenceq-problem-bin", ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));

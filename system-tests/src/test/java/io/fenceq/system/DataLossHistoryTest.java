@@ -13,7 +13,6 @@ import io.fenceq.protocol.v1.CreateQueueRequest;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.system.ReplicaSetCluster.Replica;
 import io.fenceq.verification.dataloss.DataLoss;
 import io.fenceq.verification.dataloss.DataLossRun;
@@ -89,14 +88,18 @@ class DataLossHistoryTest {
             }
         });
 
-        KnownIssue.expectFailure("refund was committed without charge", () -> {
-            for (String key : orderingKeys) {
-                boolean isChargeConfirmed = tryEnqueue("charge", key, "");
-                if (tryEnqueue("refund", key, "") && !isChargeConfirmed)
-                    assertDoesNotThrow(
-                            () -> client.getTask("q", "charge" + key, key), "refund was committed without charge");
-            }
-        });
+        for (String key : orderingKeys) {
+            boolean isChargeConfirmed = tryEnqueue("charge", key, "");
+            if (tryEnqueue("refund", key, "") && !isChargeConfirmed)
+                assertDoesNotThrow(
+                        () -> client.getTask("q", "charge" + key, key), "refund was committed without charge");
+        }
+        client.resumeAllOrderingKeys();
+        for (String key : orderingKeys) {
+            assertTrue(tryEnqueue("charge", key, "") && tryEnqueue("refund", key, ""));
+            assertTrue(client.getTask("q", "charge" + key, key).getTaskId()
+                    < client.getTask("q", "refund" + key, key).getTaskId());
+        }
     }
 
     private boolean tryEnqueue(String taskKeyPrefix, String orderingKey, String payload) {

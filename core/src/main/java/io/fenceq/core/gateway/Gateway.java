@@ -168,6 +168,7 @@ public final class Gateway implements Role {
         var call = new Call(context, principal, nextCallId, admittedCallback);
         nextCallId += Math.max(1, Enqueues.countTasks(request));
         call.caller = caller;
+        if (request.hasCallOrder()) call.callOrder = request.getCallOrder();
         call.isOverShare = isOverShare;
         if (Enqueues.countTasks(request) > 0)
             call.transitMillis = Math.max(caller.transitMillis, pools.router.pauses.getPauseMillis());

@@ -4,6 +4,7 @@ import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.proto.TaskSelection;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
@@ -30,6 +31,9 @@ public final class Call {
 
     /** See {@code ShardRequest.transit_millis}. */
     public long transitMillis;
+
+    public @Nullable CallOrder callOrder;
+
     /** Of one task's part of a repair by filter. */
     public @Nullable TaskSelection selection;
 
@@ -59,6 +63,7 @@ public final class Call {
         part.selection = selection;
         part.isOverShare = isOverShare;
         part.transitMillis = transitMillis;
+        part.callOrder = callOrder;
         return part;
     }
 

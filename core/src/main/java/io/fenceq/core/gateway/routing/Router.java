@@ -114,6 +114,7 @@ public final class Router {
     public void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
         request.setTransitMillis(call.transitMillis)
                 .setCallIdPrefix(Long.hashCode(membership.getIncarnation() + gatewayIndex));
+        if (call.callOrder != null) request.setCallOrder(call.callOrder);
         if (call.selection != null) request.setSelection(call.selection);
         if (call.isOverShare) request.setIsOverGatewayShare(true);
         if ((request.hasRequest() || request.hasScanTasks())

@@ -115,7 +115,7 @@ final class EnqueueOperation extends RequestOperation {
     @Override
     public void run() {
         requireDiscardedTaskKeys();
-        if (isWaiting() || !checkPartitions() || !checkTransitTime() || !checkTaskKeys()) return;
+        if (isWaiting() || !checkPartitions() || !checkTransitTime() || !checkCallOrder() || !checkTaskKeys()) return;
         if (request.getRequest().hasEnqueueTask()) {
             replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
         } else {
@@ -144,6 +144,15 @@ final class EnqueueOperation extends RequestOperation {
             }
         }
         return true;
+    }
+
+    /** If the first task exists, so do the earlier ones of its key: a shard loses only its latest commits. */
+    private boolean checkCallOrder() {
+        if (!request.hasCallOrder()
+                || items.get(0).task.exists()
+                || !shard.dataLoss.isBeforeLoss(request.getCallOrder())) return true;
+        replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
+        return false;
     }
 
     private boolean checkPartitions() {

@@ -1,14 +1,19 @@
 package io.fenceq.core.shard.row;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest restore or recovery of a shard, which keeps its tasks from repeating the attempt numbers of lost commits.
@@ -25,6 +30,12 @@ public final class DataLossRow extends Row {
     /** The epoch of the latest {@link DataLossMarker}, or 0 if the shard never had one. */
     private long epoch;
 
+    /** Null if there was no loss, or if an owner of 0.4.0 reconciled the shard. */
+    private @Nullable Reopening reopening;
+
+    /** The time at which the shard first served after the loss. */
+    private record Reopening(long wallMillis, long shardTimeMillis) {}
+
     public DataLossRow(ShardStorage storage) {
         super(storage, RowKeys.forDataLoss());
         storage.rows.pin(this);
@@ -37,6 +48,27 @@ public final class DataLossRow extends Row {
     /** Returns whether the commits that followed one of {@code otherEpoch} may be lost. */
     public boolean isBeforeLoss(long otherEpoch) {
         return otherEpoch < epoch;
+    }
+
+    /**
+     * Returns whether a producer ordered a task without regard to the loss. A replay can start once the store is restored,
+     * and then waits for the shard. So only a call that has ended counts as earlier until the reopening.
+     */
+    public boolean isBeforeLoss(CallOrder order) {
+        if (reopening == null) return false;
+        // Shard time stops in an outage, and the wall clock can step back.
+        long elapsedMillis = Math.max(
+                storage.context.getWallMillis() - reopening.wallMillis(),
+                storage.tenure.getShardTimeMillis() - reopening.shardTimeMillis());
+        if (!order.getRepeat())
+            elapsedMillis += Math.max(0, LeaseRecord.deriveEpochFromClock(reopening.wallMillis()) - epoch);
+        return order.getAgeMillis() > elapsedMillis;
+    }
+
+    /** Ends the shard's reconciliation. */
+    public void recordReopening() {
+        reopening = new Reopening(storage.context.getWallMillis(), storage.tenure.getShardTimeMillis());
+        markChanged();
     }
 
     /** Returns how many of the task's next attempt numbers the lost commits may have used. */
@@ -64,18 +96,25 @@ public final class DataLossRow extends Row {
     @Override
     public void decode(byte[] value) {
         epoch = Math.max(epoch, DataLossMarker.decodeEpoch(value));
+        ByteBuffer times = ByteBuffer.wrap(value).position(Long.BYTES);
+        if (times.hasRemaining()) reopening = new Reopening(times.getLong(), times.getLong());
     }
 
-    /** Replaces the marker, which ends the shard's reconciliation. */
+    /** Replaces the marker. Release 0.4.0 reads only the epoch. */
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
         mutations.delete(DataLossMarker.createKey());
-        mutations.put(key.toByteArray(), DataLossMarker.encodeEpoch(epoch), Mutations.NEVER_EXPIRES);
+        Reopening times = requireNonNull(reopening);
+        ByteBuffer value = ByteBuffer.allocate(estimateBytes())
+                .put(DataLossMarker.encodeEpoch(epoch))
+                .putLong(times.wallMillis())
+                .putLong(times.shardTimeMillis());
+        mutations.put(key.toByteArray(), value.array(), Mutations.NEVER_EXPIRES);
     }
 
     @Override
     public int estimateBytes() {
-        return Long.BYTES;
+        return 3 * Long.BYTES;
     }
 
     private static int getAttemptBound(MutableTaskRecord task, long clockEpoch) {

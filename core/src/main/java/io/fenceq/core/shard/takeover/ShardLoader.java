@@ -107,7 +107,7 @@ public final class ShardLoader {
         // The marker can be a shard's first commit, which otherwise has the format row.
         if (!hasFormatRow) shard.format.setStoredRecord(FormatRecord.getDefaultInstance());
         var partitions = new PartitionReconciler(shard, () -> {
-            shard.dataLoss.markChanged();
+            shard.dataLoss.recordReopening();
             openShard();
         });
         if (shard.getId() == Context.CATALOG_SHARD) new CatalogReconciler(shard, partitions::start).start();

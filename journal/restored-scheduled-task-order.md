@@ -10,7 +10,7 @@
 again. Deferring by queue would have reordered a key's scheduled tasks by the order of resumption. `backup resume` also clears the mark of the queues that stay paused. An ordinary pause is unchanged.
 
 A tester of this fix found two faults. A broker of 0.4.0 resumes a queue without clearing the mark, which then deferred its tasks for ever; the mark now counts only while the queue is paused.
-And a queue that is created during the replay has no mark. That is open: the catalog would have to know that a replay is running, and `backup resume` to list the new queues.
+And a queue that is created during the replay has no mark. See [new-queue-during-replay.md](new-queue-during-replay.md).
 
 **Cost.** One additive field in a queue's descriptor. A scheduled task that had preceded a lost task now follows it, unless the replay runs it at its position; the backup cannot tell the two cases apart.
 

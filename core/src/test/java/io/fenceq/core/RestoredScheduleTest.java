@@ -3,6 +3,7 @@ package io.fenceq.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
@@ -12,10 +13,12 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteOperation.Commit;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scheduled tasks of a backup are due when it is restored. */
 class RestoredScheduleTest {
@@ -26,9 +29,8 @@ class RestoredScheduleTest {
         broker.createQueue("payouts", "");
         broker.createQueue("fees", "");
         for (int index = 1; index <= 6; index++) scheduleTask(index % 2 == 1 ? "payouts" : "fees", "" + index, index);
-        List<WriteOperation> backup = broker.takeSnapshot().stream()
-                .map(write -> write instanceof Commit commit ? convertCommit(commit) : write)
-                .toList();
+        List<WriteOperation> backup = convertSnapshot(
+                (key, value) -> key[0] == RowKeys.FORMAT ? value : RestoredRows.convertValue(key, value));
         broker.pauseMillis(60_000);
         broker.restoreShards(backup, shard -> true);
         broker.advanceMillis(3_000);
@@ -88,12 +90,69 @@ class RestoredScheduleTest {
         scheduleTask("refunds", "refund", -1);
         broker.advanceMillis(1);
 
-        KnownIssue.expectFailure(
-                "joined its key during the replay",
-                () -> assertEquals(
-                        TaskState.SCHEDULED,
-                        broker.getTask("refunds", "refund").getState(),
-                        "the task joined its key during the replay"));
+        assertEquals(TaskState.SCHEDULED, broker.getTask("refunds", "refund").getState());
+    }
+
+    @Test
+    void joinBehindTheReplayedTasksOfAGroupThatIsCreatedDuringIt() {
+        scheduleRefundInNewGroup();
+        broker.restart();
+        broker.advanceMillis(3_000);
+        broker.enqueueTasks("refunds", "a", "charge");
+        setPaused("fees", false);
+        broker.advanceMillis(1_100);
+
+        assertEquals(List.of("charge", "refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"earlier release", "deletion", "own update"})
+    void joinInANewQueueHoweverTheReplayEnds(String cause) {
+        scheduleRefundInNewGroup();
+        assertEquals(List.of(), broker.drainTasks());
+        switch (cause) {
+            case "earlier release" -> resumeInCatalogAsEarlierRelease();
+            case "own update" -> setPaused("refunds", false);
+            default -> {
+                cancelTasks("payouts", "1", "3", "5");
+                cancelTasks("fees", "2", "4", "6");
+                for (String queue : List.of("payouts", "fees")) broker.call("delete_queue {queue: '" + queue + "'}");
+            }
+        }
+        broker.advanceMillis(1_100);
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void joinAtOnceInAQueueThatIsCreatedAfterAResumeAndARecovery() {
+        setPaused("fees", false);
+        broker.restoreShards(broker.takeSnapshot(), shard -> true);
+        scheduleRefundInNewGroup();
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    private void scheduleRefundInNewGroup() {
+        broker.call("create_queue {queue: 'refunds' ordering_group: 'refunds'}");
+        scheduleTask("refunds", "refund", -1);
+        broker.advanceMillis(1);
+    }
+
+    /** Release 0.4.0 keeps awaits_replay and replay_queues. */
+    private void resumeInCatalogAsEarlierRelease() {
+        broker.restartWithWrites(convertSnapshot((key, value) -> {
+            if (key[0] != RowKeys.QUEUE_NAME) return value;
+            QueueDescriptor.Builder queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
+            queue.getSettingsBuilder().setPaused(false);
+            return queue.build().toByteArray();
+        }));
+    }
+
+    private List<WriteOperation> convertSnapshot(BinaryOperator<byte[]> convertValue) {
+        return broker.takeSnapshot().stream()
+                .map(write -> write instanceof Commit commit ? convertCommit(commit, convertValue) : write)
+                .toList();
     }
 
     private void cancelTasks(String queue, String... taskKeys) {
@@ -114,13 +173,12 @@ class RestoredScheduleTest {
                         .formatted(queue, taskKey, taskKey, broker.getWallMillis() + 1_000L * seconds));
     }
 
-    private static Commit convertCommit(Commit commit) {
+    private static Commit convertCommit(Commit commit, BinaryOperator<byte[]> convertValue) {
         var mutations = new Mutations.Builder();
         commit.mutations().forEach(new Mutations.Visitor() {
             @Override
             public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                mutations.put(
-                        key, key[0] == RowKeys.FORMAT ? value : RestoredRows.convertValue(key, value), expiresAtMillis);
+                mutations.put(key, convertValue.apply(key, value), expiresAtMillis);
             }
 
             @Override

@@ -2,6 +2,7 @@ package io.fenceq.core.shard;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.PartitionTotals;
@@ -57,7 +58,13 @@ public final class Shard {
         operations = new OperationScheduler(
                 storage, partitions, resources.operationMemoryByGroup.get(context.layout.getGroup(id)));
         lifecycle = new TaskLifecycle(
-                storage, partitions, operations, dataLoss, resources.rowKeys, resources.partitions.leaseBudget);
+                storage,
+                partitions,
+                operations,
+                dataLoss,
+                new ForeignShardReader(resources.pipelines, this::isClosed),
+                resources.rowKeys,
+                resources.partitions.leaseBudget);
         leaseRenewal = new ShardLeaseRenewal(context, tenure, lifecycle.deadlines);
     }
 

@@ -114,6 +114,7 @@ public final class CatalogOperation extends RequestOperation {
                     .setName(creation.getQueue())
                     .setGroup(group.toBuilder().clearQueueCount())
                     .setVersion(1)
+                    .setIsCreatedDuringReplay(catalog.getReplayQueuesCount() > 0)
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
                     .putAllLabels(creation.getLabelsMap())
                     .build());
@@ -175,8 +176,11 @@ public final class CatalogOperation extends RequestOperation {
         if (isWaiting() || answerIfRepeated(update.getQueue(), row.getValue())) return;
         QueueDescriptor queue = row.getValue();
         if (queue != null) {
+            boolean endsReplay = queue.getAwaitsReplay() && update.getSettings().hasPaused();
+            var catalogRow = endsReplay ? requireMessage(CATALOG_KEY, CatalogRecord.parser()) : null;
+            if (isWaiting()) return;
             QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
-            if (update.getSettings().hasPaused()) next.clearAwaitsReplay();
+            if (update.getSettings().hasPaused()) next.clearAwaitsReplay().clearIsCreatedDuringReplay();
             update.getRemovedLabelsList().forEach(next::removeLabels);
             String excess =
                     Labels.findExcess(next.putAllLabels(update.getLabelsMap()).getLabelsMap());
@@ -187,6 +191,10 @@ public final class CatalogOperation extends RequestOperation {
             if (!changeRateLimit(
                     queue.getSettings().getRateLimit(), next.getSettings().getRateLimit())) return;
             row.setValue(next.build());
+            if (catalogRow != null)
+                catalogRow.setValue(requireNonNull(catalogRow.getValue()).toBuilder()
+                        .clearReplayQueues()
+                        .build());
         }
         replyWithQueue(row.getValue());
     }

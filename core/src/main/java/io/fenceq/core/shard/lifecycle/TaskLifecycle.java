@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.Pull;
@@ -55,6 +56,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     private final ShardStorage storage;
     private final Partitions partitions;
     private final DataLossRow dataLoss;
+    private final ReplayMonitor replay;
     private final RowKeys rowKeys;
     private final KeyHistoryWriter history;
     private final TaskEvents events;
@@ -64,6 +66,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             Partitions partitions,
             OperationScheduler operations,
             DataLossRow dataLoss,
+            ForeignShardReader foreignReader,
             RowKeys rowKeys,
             LeaseBudget leaseBudget) {
         this.storage = storage;
@@ -73,6 +76,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         history = new KeyHistoryWriter(storage);
         events = new TaskEvents(storage.context);
         deadlines = new TaskDeadlines(storage, operations, this, leaseBudget);
+        replay = new ReplayMonitor(foreignReader, deadlines::checkDeferredTasks);
     }
 
     /** Writes the history entries since the last call. */
@@ -274,10 +278,8 @@ public final class TaskLifecycle implements DeadlineHandler {
     public Set<Long> findGroupsAwaitingReplay() {
         if (dataLoss.getEpoch() == 0) return Set.of();
         return partitions.resident.getPartitions().stream()
-                // A catalog owner of 0.4.0 resumes a queue without clearing awaits_replay.
-                .filter(QueuePartition::isPaused)
                 .filter(partition ->
-                        partition.getDescriptor().getAwaitsReplay() && partition.countTasks(TaskState.SCHEDULED) > 0)
+                        partition.countTasks(TaskState.SCHEDULED) > 0 && replay.awaitsReplay(partition.getDescriptor()))
                 .map(partition -> partition.getDescriptor().getGroup().getGroupId())
                 .collect(Collectors.toSet());
     }

@@ -6,6 +6,7 @@ import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
+import io.fenceq.core.shard.lifecycle.ReplayMonitor;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class CatalogMerge {
             GroupRecord group,
             boolean isDeleted,
             boolean isPaused,
+            boolean isPausedByRestore,
+            boolean isCreatedDuringReplay,
             String rateLimit,
             int shard,
             boolean isInCatalog) {}
@@ -104,6 +107,8 @@ public final class CatalogMerge {
                 queue.getGroup(),
                 queue.getStatus() == Status.DELETED,
                 queue.getSettings().getPaused(),
+                ReplayMonitor.isPausedByRestore(queue),
+                queue.getIsCreatedDuringReplay(),
                 queue.getSettings().getRateLimit(),
                 shard,
                 key[0] == RowKeys.QUEUE_NAME);

@@ -37,6 +37,8 @@ final class CatalogReconciler {
     /** An epoch of a marker counts milliseconds, and queues are created less often than once per microsecond. */
     private static final long QUEUE_IDS_PER_EPOCH = 1000;
 
+    private static final int MAX_REPLAY_QUEUES = 16;
+
     private final Shard shard;
     private final ForeignShardReader reader;
     private final Runnable onEnd;
@@ -163,8 +165,22 @@ final class CatalogReconciler {
         storeRow(
                 ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG)),
                 CatalogRecord.parser(),
-                stored.toBuilder().setLastQueueId(lastQueueId).build(),
+                stored.toBuilder()
+                        .setLastQueueId(lastQueueId)
+                        .clearReplayQueues()
+                        .addAllReplayQueues(selectReplayQueues())
+                        .build(),
                 onEnd);
+    }
+
+    /** Returns nothing if a queue has been resumed since the latest restore, or if there was none. */
+    private List<String> selectReplayQueues() {
+        List<QueueCopy> queues = merge.listQueues().stream()
+                .filter(queue -> !queue.isCreatedDuringReplay())
+                .toList();
+        return queues.stream().allMatch(QueueCopy::isPausedByRestore)
+                ? queues.stream().map(QueueCopy::name).limit(MAX_REPLAY_QUEUES).toList()
+                : List.of();
     }
 
     private void storeQueue(String name, @Nullable QueueDescriptor queue, Runnable onStored) {

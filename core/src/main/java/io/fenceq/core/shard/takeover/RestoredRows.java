@@ -62,7 +62,7 @@ public final class RestoredRows {
     private static byte[] pauseQueue(byte[] value) {
         QueueDescriptor.Builder queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
         queue.getSettingsBuilder().setPaused(true);
-        return queue.setAwaitsReplay(true).build().toByteArray();
+        return queue.setAwaitsReplay(true).clearIsCreatedDuringReplay().build().toByteArray();
     }
 
     private static Mutations createFormatRow(int version) {

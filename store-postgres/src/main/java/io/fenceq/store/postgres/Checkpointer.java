@@ -36,16 +36,22 @@ final class Checkpointer {
               SELECT k.shard, k.sequence AS checkpoint_sequence, l.last_sequence, c.sequence, c.shard_time_millis,
                 c.mutations, sum(length(c.mutations)) OVER (ORDER BY k.shard, c.sequence
                   ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
-              FROM fenceq.checkpoints k JOIN fenceq.leases l USING (shard)
+              FROM fenceq.checkpoints k CROSS JOIN %s l
               LEFT JOIN LATERAL (SELECT * FROM fenceq.commits WHERE shard = k.shard AND sequence > k.sequence OFFSET 0)
                 c ON true
               WHERE k.shard = ANY (?)
-            ) c WHERE sequence IS NULL OR coalesce(preceding_bytes, 0) < ? ORDER BY shard, sequence""";
+            ) c WHERE sequence IS NULL OR coalesce(preceding_bytes, 0) < ? ORDER BY shard, sequence""".formatted(LatestRowQuery.formatLeaseSubquery("k.shard"));
 
+    /**
+     * Deletes by ctid, because with the statistics of an empty table, a join would scan that table. Only a checkpoint
+     * updates a row, and a concurrent one removes the shard from {@code advanced}.
+     */
     private static final String APPLY_CHANGES = """
             deleted_%1$s AS (
-              DELETE FROM %2$s r USING unnest(?::int[], ?::bytea[]) d(shard, key)
-              WHERE r.shard = d.shard AND r.key = d.key AND (d.shard IN (SELECT shard FROM advanced)) IS TRUE
+              DELETE FROM %2$s WHERE ctid = ANY (ARRAY(
+                SELECT r.ctid FROM unnest(?::int[], ?::bytea[]) d(shard, key),
+                LATERAL (SELECT ctid FROM %2$s WHERE shard = d.shard AND key = d.key OFFSET 0) r
+                WHERE (d.shard IN (SELECT shard FROM advanced)) IS TRUE))
             ), upserted_%1$s AS (
               INSERT INTO %2$s SELECT shard, nullif(expires_at_millis, %3$s), key, value
               FROM unnest(?::int[], ?::bigint[], ?::bytea[], ?::bytea[]) p(shard, expires_at_millis, key, value)
@@ -62,8 +68,9 @@ final class Checkpointer {
               WHERE k.shard = n.shard AND k.sequence = n.old_sequence
               RETURNING k.shard, n.old_sequence, n.sequence
             ), truncated AS (
-              DELETE FROM fenceq.commits c USING advanced a
-              WHERE c.shard = a.shard AND c.sequence > a.old_sequence AND c.sequence <= a.sequence
+              DELETE FROM fenceq.commits WHERE ctid = ANY (ARRAY(
+                SELECT c.ctid FROM advanced a, LATERAL (SELECT ctid FROM fenceq.commits
+                  WHERE shard = a.shard AND sequence > a.old_sequence AND sequence <= a.sequence OFFSET 0) c))
             ), %s, %s
             SELECT shard, sequence FROM advanced""".formatted(formatApplyChanges(RowTable.ROWS), formatApplyChanges(RowTable.RETAINED_ROWS));
 
@@ -175,7 +182,7 @@ final class Checkpointer {
     }
 
     /** Leaves those of {@code shards} in the set that have more expired rows than one statement deletes. */
-    private void deleteExpiredRows(Set<Integer> shards) throws SQLException {
+    void deleteExpiredRows(Set<Integer> shards) throws SQLException {
         Set<Integer> unfinishedShards = new HashSet<>();
         for (List<Integer> batch : Iterables.partition(shards, MAX_SHARDS_PER_STATEMENT)) {
             for (RowTable table : RowTable.values()) {

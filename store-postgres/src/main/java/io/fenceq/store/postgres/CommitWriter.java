@@ -27,16 +27,15 @@ final class CommitWriter {
      * the commit waits for the synchronous standbys: after a crash or a cancelled wait, the primary shows commits that
      * they lack, and a repeated write must not be confirmed from those.
      */
-    private static final String SWAP_LEASES =
-            """
+    private static final String SWAP_LEASES = """
             WITH swapped AS (
               UPDATE fenceq.leases l
               SET (%1$s) = (n.epoch, n.tenure_epoch, n.owner, n.owner_name, n.view_version, n.last_sequence,
                 n.shard_time_millis)
               FROM unnest(?::int[], ?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[],
                 ?::bigint[], ?::text[], ?::bigint[], ?::bigint[], ?::bigint[])
-                n(shard, old_epoch, old_owner, old_sequence, old_time_millis, %1$s)
-              WHERE l.shard = n.shard AND (l.epoch, l.owner, l.last_sequence, l.shard_time_millis)
+                n(shard, old_epoch, old_owner, old_sequence, old_time_millis, %1$s), %4$s latest
+              WHERE l.ctid = latest.ctid AND (l.epoch, l.owner, l.last_sequence, l.shard_time_millis)
                 = (n.old_epoch, n.old_owner, n.old_sequence, n.old_time_millis) AND fenceq.check_durability()
                 AND %2$s
               RETURNING l.shard
@@ -44,8 +43,12 @@ final class CommitWriter {
               INSERT INTO fenceq.commits
               SELECT * FROM unnest(?::int[], ?::bigint[], ?::bigint[], ?::bytea[]) c(shard)
               WHERE (shard IN (SELECT shard FROM swapped)) IS TRUE
-            ), witnessed AS (%3$s)
-            SELECT shard FROM swapped""".formatted(LEASE_COLUMNS, DataLossDetector.HAS_NO_LOSS, Witness.RECORD_COMMIT);
+            ), %3$s
+            SELECT shard FROM swapped""".formatted(
+                    LEASE_COLUMNS,
+                    DataLossDetector.HAS_NO_LOSS,
+                    Witness.RECORD_COMMIT,
+                    LatestRowQuery.formatLeaseSubquery("n.shard"));
 
     private static final String LOCK_LEASES =
             "SELECT shard, " + LEASE_COLUMNS + " FROM fenceq.leases WHERE shard = ANY (?) ORDER BY shard FOR UPDATE";

@@ -29,23 +29,24 @@ final class RowReader {
     private static final int SHARD_STATE = -1;
     private static final int SCANNED_ROW = -2;
 
+    /** OFFSET 0 fixes the join order. With the statistics of an empty table, the planner would scan the table for the keys. */
     private static final String GET_ROWS = """
             SELECT g.key_index, g.read_index, r.expires_at_millis, NULL, NULL, NULL, NULL, r.value
-            FROM unnest(?::int[], ?::int[], ?::int[], ?::bytea[]) g(read_index, key_index, shard, key)
-            JOIN %s r USING (shard, key)""";
+            FROM unnest(?::int[], ?::int[], ?::int[], ?::bytea[]) g(read_index, key_index, shard, key),
+            LATERAL (SELECT * FROM %s WHERE shard = g.shard AND key = g.key OFFSET 0) r""";
 
     /**
      * The first column is SHARD_STATE, SCANNED_ROW or the index of a Get's key. A scan leaves out the keys that its
      * overlay replaces, so that they do not count toward its limits.
      */
     private static final String READ_ROWS = """
-            SELECT %1$s, shard, l.tenure_epoch, l.last_sequence, k.sequence, k.shard_time_millis, NULL::bytea, NULL::bytea
-            FROM unnest(?::int[]) s(shard) JOIN fenceq.leases l USING (shard) JOIN fenceq.checkpoints k USING (shard)
+            SELECT %1$s, s.shard, l.tenure_epoch, l.last_sequence, k.sequence, k.shard_time_millis, NULL::bytea, NULL::bytea
+            FROM unnest(?::int[]) s(shard), %5$s l, %6$s k
             UNION ALL %3$s UNION ALL %4$s UNION ALL
             SELECT %2$s, s.read_index, NULL, NULL, NULL, NULL, r.key, r.value
             FROM unnest(?::int[], ?::int[], ?::bigint[], ?::bytea[], ?::bytea[], ?::int[], ?::int[])
-              s(read_index, shard, shard_time_millis, from_key, to_key, max_rows, max_bytes)
-            JOIN fenceq.checkpoints k USING (shard), LATERAL (
+              s(read_index, shard, shard_time_millis, from_key, to_key, max_rows, max_bytes),
+            %6$s k, LATERAL (
               SELECT key, value, sum(length(key) + length(value)) OVER (ORDER BY key
                 ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS preceding_bytes
               FROM fenceq.rows
@@ -58,7 +59,9 @@ final class RowReader {
                     SHARD_STATE,
                     SCANNED_ROW,
                     GET_ROWS.formatted(RowTable.ROWS.qualifiedName),
-                    GET_ROWS.formatted(RowTable.RETAINED_ROWS.qualifiedName));
+                    GET_ROWS.formatted(RowTable.RETAINED_ROWS.qualifiedName),
+                    LatestRowQuery.formatLeaseSubquery("s.shard"),
+                    LatestRowQuery.formatSubquery("fenceq.checkpoints", "shard", "s.shard"));
 
     private record ShardState(LeaseRecord lease, long checkpointSequence, long checkpointTimeMillis) {}
 

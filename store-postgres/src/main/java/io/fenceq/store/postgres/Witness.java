@@ -12,12 +12,20 @@ import java.util.function.Consumer;
  * other client raises, so a database that lacks a confirmed statement shows that permanently.
  */
 final class Witness {
-    /** Part of every write statement. Its parameters are the fields of a {@link Commit}. */
+    /** Common table expressions of every write statement. Their parameters are the fields of a {@link Commit}. */
     static final String RECORD_COMMIT = """
-            INSERT INTO fenceq.witnesses AS w (id, commit_number, committed_at)
-            SELECT *, clock_timestamp() FROM unnest(?::bigint[], ?::bigint[]) WHERE fenceq.check_durability()
-            ON CONFLICT (id) DO UPDATE
-            SET commit_number = greatest(w.commit_number, excluded.commit_number), committed_at = excluded.committed_at""";
+            witness AS (
+              SELECT *, clock_timestamp() AS committed_at FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+              WHERE fenceq.check_durability()
+            ), updated_witness AS (
+              UPDATE fenceq.witnesses w
+              SET commit_number = greatest(w.commit_number, n.commit_number), committed_at = n.committed_at
+              FROM witness n, %s latest WHERE w.ctid = latest.ctid RETURNING w.id
+            ), inserted_witness AS (
+              INSERT INTO fenceq.witnesses AS w SELECT * FROM witness WHERE NOT EXISTS (SELECT FROM updated_witness)
+              ON CONFLICT (id) DO UPDATE
+              SET commit_number = greatest(w.commit_number, excluded.commit_number), committed_at = excluded.committed_at
+            )""".formatted(LatestRowQuery.formatSubquery("fenceq.witnesses", "id", "n.id"));
 
     private static final String READ_MISSING_COMMITS = """
             SELECT * FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)

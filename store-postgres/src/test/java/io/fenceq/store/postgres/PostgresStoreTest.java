@@ -60,7 +60,7 @@ import org.postgresql.PGConnection;
 @Timeout(180)
 class PostgresStoreTest {
     private static final int SHARD_COUNT = 4;
-    private static final long OWNER = 7;
+    static final long OWNER = 7;
     static final WriteOperation ACQUIRE = new WriteOperation.AcquireLease(0, OWNER, 0, "a", 1);
     private static final String COUNT_BLOCKED_SESSIONS =
             "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";

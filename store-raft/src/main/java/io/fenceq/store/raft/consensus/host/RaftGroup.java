@@ -185,7 +185,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 recovery.createOwnStatus().setIsLeader(isLeader()).setIsNodeCaughtUp(catchUpLog.isNodeCaughtUp());
         if (current != null)
             current.catchUp()
-                    .addToStatus(status.setAppliedIndex(current.applier().getAppliedIndex()));
+                    .addToStatus(status.setAppliedIndex(current.applier().getAppliedIndex())
+                            .setIsFollower(current.node().isFollower()));
         return status;
     }
 

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.consensus.library;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.entity.Task;
@@ -106,6 +107,10 @@ public final class RaftNode implements MemberChanges.Leader {
 
     public NodeImpl getLibraryNode() {
         return node;
+    }
+
+    public boolean isFollower() {
+        return node.getNodeState() == State.STATE_FOLLOWER;
     }
 
     public GroupStorage getStorage() {

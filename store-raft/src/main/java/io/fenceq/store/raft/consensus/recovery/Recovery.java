@@ -56,6 +56,9 @@ public final class Recovery {
     private @Nullable Position unchallengedProgress;
 
     private Position voteFloor = Positions.ZERO;
+    /** The last entry of a removed leader that had stepped down before the current round of statuses began. */
+    private Position removedLeaderEntry = Positions.ZERO;
+
     private Position lastSentEntry = Positions.ZERO;
     /** From each peer's last answer, also if it has stopped answering. */
     private final Map<String, Position> lastEntryByPeer = new ConcurrentHashMap<>();
@@ -265,8 +268,8 @@ public final class Recovery {
         boolean isAdmissionDue = survey != null && !isAdmitted;
         if (survey != null && !isAdmitted) {
             adoptSurvey(survey);
-        } else if (survey != null && Positions.isBefore(survey.voteFloor(), voteFloor)) {
-            voteFloor = survey.voteFloor(); // The old floor was an uncommitted entry that its leader has lost.
+        } else if (survey != null) {
+            lowerVoteFloor(survey);
         }
         if (survey != null) requireNonNull(storage.findVotes()).raiseMinEpoch(survey.minEpoch());
         if ((isAdmitted || isAdmissionDue)
@@ -285,6 +288,18 @@ public final class Recovery {
         }
         // Only now, because the only member of a group elects itself as soon as it starts.
         if (isAdmissionDue) admitReplica();
+    }
+
+    /** The old floor can be an uncommitted entry that its leader has lost, or that only a removed leader has. */
+    private void lowerVoteFloor(Survey survey) {
+        Position newFloor = survey.memberFloor();
+        if (!newFloor.equals(survey.voteFloor()) && !removedLeaderEntry.equals(survey.voteFloor())) {
+            // That leader can have committed its entries after the members answered, and before it stepped down.
+            removedLeaderEntry = survey.voteFloor();
+            poller.startNewRound();
+        } else if (Positions.isBefore(newFloor, voteFloor)) {
+            voteFloor = newFloor;
+        }
     }
 
     /** Returns null while too few peers have answered, or an operator must accept the loss of a majority. */

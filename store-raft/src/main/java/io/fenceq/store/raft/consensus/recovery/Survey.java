@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxTerm no term in which the replica voted or acknowledged an entry is higher
  * @param voteFloor a log that ends at or after this entry holds every entry that the replica helped to commit
+ * @param memberFloor {@code voteFloor} without the entries that only a removed leader has, if it has stepped down
  * @param isMajorityLost whether so many replicas may have lost data that no log may hold all confirmed writes
  * @param isEveryReplicaACopy whether the group looks as it does after all of its volumes were moved
  * @param minEpoch the highest epoch that the copies propose if every replica is one, and otherwise 0
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 record Survey(
         long maxTerm,
         Position voteFloor,
+        Position memberFloor,
         boolean isMajorityLost,
         boolean isEveryReplicaACopy,
         long minEpoch,
@@ -90,7 +92,33 @@ record Survey(
         boolean isMajorityLost = hasHistory && !isEveryReplicaACopy && hasLostQuorum;
 
         return new Survey(
-                maxTerm, newest.getLastEntry(), isMajorityLost, isEveryReplicaACopy, minEpoch, newest.getMembersList());
+                maxTerm,
+                newest.getLastEntry(),
+                hasLostQuorum ? newest.getLastEntry() : findMemberFloor(newest, statusByNode),
+                isMajorityLost,
+                isEveryReplicaACopy,
+                minEpoch,
+                newest.getMembersList());
+    }
+
+    /**
+     * A removed replica with the final configuration never campaigns, so no candidate reaches its log. A majority of the
+     * remaining members has stored every committed entry, because the final configuration follows the commit of the joint one.
+     */
+    private static Position findMemberFloor(GroupStatus newest, Map<String, GroupStatus> statusByNode) {
+        List<String> members = newest.getMembersList();
+        GroupStatus newestMember = findNewestStatus(
+                members.stream().map(name -> getStatus(name, statusByNode)).toList());
+        boolean isFinalEntryOnlyOnRemovedReplicas = newest.getOldMembersCount() == 0
+                && statusByNode.keySet().containsAll(members)
+                && newestMember.getOldMembersCount() > 0
+                && newestMember.getMembersList().equals(members);
+        // A leader could still count an acknowledgment of the lost disk.
+        boolean areRemovedReplicasFollowers = newestMember.getOldMembersList().stream()
+                .allMatch(name ->
+                        members.contains(name) || getStatus(name, statusByNode).getIsFollower());
+        return (isFinalEntryOnlyOnRemovedReplicas && areRemovedReplicasFollowers ? newestMember : newest)
+                .getLastEntry();
     }
 
     /** A state beyond the longest log is invalid, and only a log that was never truncated can rebuild it. */

@@ -67,6 +67,25 @@ final class RecoveryRaceTest implements PeerLinks {
     }
 
     @Test
+    void omitsTheEntriesOfARemovedLeaderOnlyInARoundAfterItHasSteppedDown() throws IOException {
+        members = List.of("a", "b", "c");
+        GroupStatus.Builder removed = createStatus(11);
+        GroupStatus.Builder joint = createStatus(10).addAllOldMembers(List.of("a", "b", "c", "d"));
+        members = List.of("a", "b", "c", "d");
+        for (int round = 0; round < 6; round++) {
+            answerPoll(joint, "b", "c");
+            answerPoll(removed, "d");
+        }
+        assertTrue(isAdmitted);
+        answerPoll(removed.setIsFollower(true), "d", "d", "d");
+        assertFalse(recovery.canVoteFor(Positions.of(4, 10)));
+
+        answerPoll(joint, "b", "c", "b", "c");
+        assertTrue(recovery.canVoteFor(Positions.of(4, 10)));
+        assertFalse(recovery.canVoteFor(Positions.of(4, 9)));
+    }
+
+    @Test
     void aLeaderReportsAnEntryThatItHasSentButNotStored() {
         recovery.recordSentEntry(Positions.of(4, 11));
         assertEquals(Positions.of(4, 11), recovery.createOwnStatus().getLastEntry());

@@ -169,6 +169,7 @@ final class RecoverySimulation {
         private GroupStatus.Builder createStatus() {
             return recovery.createOwnStatus()
                     .setIsLeader(isLeader())
+                    .setIsFollower(raft != null && !isLeader())
                     .setAppliedIndex(raft == null ? 0 : raft.getCommitIndex())
                     .setCommittedEntry(disk.getPosition(raft == null ? 0 : raft.getCommitIndex()))
                     .setIsCaughtUp(isCaughtUp());

@@ -10,7 +10,6 @@ import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.store.raft.consensus.common.IoAction;
 import io.fenceq.store.raft.consensus.common.Positions;
-import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +20,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,11 +68,49 @@ final class RecoverySimulationTest {
 
     /** Only the removed leader has the last entry of the change, and a suspect replica takes that entry as its floor. */
     @Test
-    void knownIssueElectsALeaderAfterADiskIsLostWhileTheLeaderRemovesItself() {
+    void electsALeaderAfterADiskIsLostWhileTheLeaderRemovesItself() {
         simulation = new RecoverySimulation(465, List.of("a", "b", "c", "d", "e"));
         random = simulation.random;
         assertDoesNotThrow(this::assertRecovers);
-        KnownIssue.expectFailure("no recovery", this::shortenLogsAmongFaults);
+        assertDoesNotThrow(this::shortenLogsAmongFaults);
+    }
+
+    @Test
+    void electsALeaderIfOnlyTheRemovedLeaderHasTheFinalConfiguration() {
+        runSeeds(List.of("a", "b", "c", "d"), () -> {
+            changeMembersUntil(
+                    () -> simulation.getLastCommittedEntry().members().size() == 4,
+                    leader -> ChangeMembersRequest.newBuilder().addAddedNames("d"));
+            assertRecovers();
+            Predicate<RecoverySimulation.Node> isRemoved =
+                    node -> !node.disk.getLastEntry().getAllMembers().contains(node.name) && node.isLeader();
+            changeMembersUntil(
+                    () -> simulation.nodesByName.values().stream().anyMatch(isRemoved),
+                    leader -> ChangeMembersRequest.newBuilder().addRemovedNames(leader));
+            RecoverySimulation.Node removed = simulation.nodesByName.values().stream()
+                    .filter(isRemoved)
+                    .findAny()
+                    .orElseThrow();
+            simulation.names.forEach(peer -> simulation.cutLinks.add(removed.name + peer));
+            String emptied = removed.disk.getLastEntry().members().get(random.nextInt(3));
+            replaceDisk(emptied, new ModelDisk(emptied));
+            simulation.clock.runFor(1_000);
+            simulation.crashNode(removed.name);
+            assertRecovers();
+        });
+    }
+
+    /** Sends each leader the request that {@code requestFactory} creates from its name. */
+    private void changeMembersUntil(
+            BooleanSupplier condition, Function<String, ChangeMembersRequest.Builder> requestFactory)
+            throws IOException {
+        assertTrue(simulation.clock.runUntil(
+                () -> {
+                    if (condition.getAsBoolean()) return true;
+                    sendToLeaders(requestFactory);
+                    return false;
+                },
+                TIMEOUT_MILLIS));
     }
 
     private void shortenLogsAmongFaults() throws IOException {
@@ -259,9 +298,14 @@ final class RecoverySimulationTest {
         ChangeMembersRequest.Builder request = ChangeMembersRequest.newBuilder();
         for (int count = random.nextInt(4); count > 0; count--) request.addAddedNames(chooseName());
         for (int count = random.nextInt(3); count > 0; count--) request.addRemovedNames(chooseName());
+        sendToLeaders(leader -> request);
+    }
+
+    private void sendToLeaders(Function<String, ChangeMembersRequest.Builder> requestFactory) {
         for (RecoverySimulation.Node node : simulation.nodesByName.values()) {
             if (node.isLeader()) {
-                var unused = node.memberChanges.changeMembers(request.build());
+                var unused = node.memberChanges.changeMembers(
+                        requestFactory.apply(node.name).build());
             }
         }
     }

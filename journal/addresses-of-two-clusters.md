@@ -13,9 +13,9 @@ The exporter reads the binding from its snapshots, and sends the cluster ID in e
 A broker reads the binding of every set before it claims one: a refused combination used to bind its unused sets for good.
 
 Two options were rejected. Not waiting for addresses that the first answer lists as its replicas misses a reused address. Stopping a running broker when
-an address later answers for another cluster would let a reused address stop every broker. So if only foreign nodes answer, a broker still joins them.
+an address later answers for another cluster would let a reused address stop every broker.
 
 **Cost.** A silent store node delays the start of a broker or backup by 5 s; one that refuses the connection does not. No format or protocol changes.
 
 **Test.** `ReplicaSetsTest`: `refusesAddressesOfTwoClusters`, `neitherExportsNorBindsForeignSet` and `takesNoSnapshotFromAnotherClusterAtReplicaAddress`.
-`refusesForeignClusterWhileOwnClusterIsDown` is an expected failure. `StoreVerifyCommandTest` covers `store verify`.
+`StoreVerifyCommandTest` covers `store verify`.

@@ -7,8 +7,7 @@ Found by an independent tester (a model), as the last step of two other losses. 
 **Fix.** The [progress marker](lost-log-end.md) includes the last committed entry, at most one tick late. A replica stops if a current leader's request conflicts with it. It also reports that entry, and its peers
 vote for no log that ends before it.
 
-**What remains.** If one replica is rolled back at block level, a second lags and the third does not answer, the two elect a leader. Their disks and messages are exactly those of an earlier,
-legitimate state in which they must serve, so no protocol can refuse it, and a longer wait for witnesses only delays it. The third replica stops when it returns, unless the leader's log
+**What remains.** A [block-level rollback](block-level-rollback.md) that no answering peer can expose. The third replica stops when it returns, unless the leader's log
 has been truncated beyond its entries by then.
 
 **Cost.** One comparison per entry, and one status field.

@@ -1,10 +1,12 @@
-# A copy from before the addition of replicas serves alone (open)
+# A copy from before the addition of replicas served alone
 
 Found by an independent tester (a model). A one-node store was copied, and then grew to three replicas. Restored from the copy and started first with its original `--nodes`, that node served without the later tasks and confirmed new ones.
 
-**Cause.** Neither its files nor its options name a peer, and none connects within the [2 s that it waits](first-replica-elects-itself.md).
+**Cause.** Neither its files nor its options named a peer, so it resumed like a one-node store on a new volume.
 
-**Not fixed.** Its inputs are exactly those of a one-node store that was moved to a new volume, which must start without a command. A longer timeout only delays the fault.
-Requiring `store recover` for every such copy would prevent it, but would break that documented move. The node waits if `--nodes` lists the other replicas.
+**Fix.** Copies of fewer than three members wait for the added replicas or for `store recover`; two members can also become a minority, of five. The command alone raises the epochs then.
+A node with `--single-replica` refuses to grow, so its copies still resume. The development server and a local cluster with one store node use that option.
 
-**Test.** `MemberChangesTest.knownIssueNeverElectsACopyOfTheFirstReplicaWhoseOptionsListNoPeer`, an expected failure.
+**Cost.** Moving any other store of one or two nodes to new volumes needs `store recover`. A local cluster with one store node cannot grow.
+
+**Tests.** `MemberChangesTest.neverElectsACopyOfTheFirstReplicaWhoseOptionsListNoPeer`. `UpgradeTest` starts copies with the option, and `ClusterCommandTest` checks its refusal.

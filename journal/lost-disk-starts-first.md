@@ -2,17 +2,17 @@
 
 Found by an independent tester (a model). After `store recover` and a stop of all nodes, one started first on its lost disk. It elected a lagging replica, which lacked tasks that were confirmed after the recovery.
 
-**Cause.** The [check of the recovery's term](lost-disk-returns.md) ran only before the replica's admission, which needs no answer while all peers are down.
+**Cause.** The [check of the recovery's term](lost-disk-returns.md) ran only before the replica's admission, which needs no answer while all peers are down. A surviving replica also saved that term only some time after the recovery.
 
-**Fix.** The check also runs at each peer's first answer. An admitted replica saves that it is suspect and exits. A vote request can arrive before that answer,
-so a replica without any answer also refuses a candidate whose last entry is of a term above its own.
+**Fix.** A replacement disk takes part in a recovery only after every member has saved its new [generation](block-level-rollback.md). Each of them then exposes the lost disk before they exchange a vote,
+whatever its own condition. An admitted replica saves that it is suspect and exits. A lost disk with a damaged log names no members, so the decision to discard its state now uses the surveyed ones.
 
-The first version compared the current term, and failed its test in 9 of 9 runs: a Raft message often raises the term before the first status arrives. The first check therefore uses the term at the start.
-The check does not run at every answer, because a replica that took part in the recovery can learn the new term late.
+The first fix repeated the check of the term at each peer's first answer. It missed a peer that had stopped before saving the term, and a restart after a Raft message had raised the replica's own term.
+It also refused a log of a later term until a peer had answered, which blocked elections while the replica could accept connections but open none. Status requests now carry the generations too.
 
-**Cost.** One more restart of that node. A replica that missed an election votes only once a peer has answered its status request.
+**Cost.** One more restart of that node. After a recovery, the admission of a suspect replica waits for the disks of all answering members.
 
-**What remains.** The first peer may not report the recovery's term, which it saves only at a status poll after the recovery. `knownIssueStopsOnALostDiskWhosePeerLacksTheRecoveryTerm` constructs that state.
-By reading, the same holds if that peer is suspect or on another lost disk, or if this node restarts between the rise of its term and the first status. Closing these needs the recovery's term in the log.
+**Limits.** Lost disks that form a majority, while all other replicas are down, have exactly the inputs of a restart before the loss. Replicas of 0.4.0 save no generations.
 
-**Tests.** `ReplicaIntegrityTest.stopsOnALostDiskThatStartsBeforeTheRecoveredReplicas` and `RecoveryRaceTest.votesForALogOfALaterTermOnlyAfterAPeersStatus`.
+**Tests.** In `ReplicaIntegrityTest`: `stopsOnALostDiskThatStartsBeforeTheRecoveredReplicas`, `stopsOnALostDiskWhosePeerLacksTheRecoveryTerm` and `replacesTheDataOfALostDiskThatReturnsAfterARecovery`.
+`RecoverySimulationTest.losesNothingWhenAReplacedDiskReturns` and `RecoveryRaceTest.votesForAPeerToWhichItCannotConnect`.

@@ -96,6 +96,7 @@ public final class EmbeddedServer implements AutoCloseable {
     private static StoreNode startStore(Path dataDirectory, String address, Consumer<Throwable> onFatalError)
             throws IOException, InterruptedException {
         StoreNodeOptions options = StoreNodeOptions.newBuilder(dataDirectory, NODE_NAME, Map.of(NODE_NAME, address))
+                .setSingleReplica(true)
                 .setShardCount(SHARD_COUNT)
                 .setMemoryBudgetBytes(STORE_MEMORY_BYTES)
                 .build();

@@ -60,6 +60,9 @@ class ClusterCommandTest {
         assertOneLineFailure(
                 "--address must be a replica that stays",
                 runCommand("store", "replicas", "--address=" + findNode("store").address(), "--remove=store-0"));
+        assertOneLineFailure(
+                "runs with --single-replica",
+                runCommand("store", "replicas", "--address=" + findNode("store").address(), "--add=store-1"));
         Outcome verification =
                 runCommand("store", "verify", "--address=" + findNode("store").address());
         assertEquals(0, verification.exitStatus(), verification.output());

@@ -65,6 +65,7 @@ public final class ClusterLayout {
             command.add("--data-dir=" + storeDirectory);
             command.add("--nodes=" + storeNodes);
             command.add("--shards=" + shardCount);
+            if (options.storeCount() == 1) command.add("--single-replica");
             addTimeoutOptions(command, options);
             nodes.add(new ClusterNode(
                     name,

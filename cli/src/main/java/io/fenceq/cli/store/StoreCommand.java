@@ -118,6 +118,12 @@ public final class StoreCommand implements Callable<Integer> {
             description = "The share of a shared disk for --data-dir. 0 is the whole disk.")
     int diskMebibytes;
 
+    @Option(
+            names = "--single-replica",
+            description =
+                    "This one-node store never gets other replicas, so a copy of --data-dir starts without `store recover`.")
+    boolean isSingleReplica;
+
     @Mixin
     public NodeOptions node = new NodeOptions();
 
@@ -139,6 +145,7 @@ public final class StoreCommand implements Callable<Integer> {
         StoreNodeOptions.Builder options = StoreNodeOptions.newBuilder(dataDirectory, name, addressByNodeName)
                 .setZone(Strings.nullToEmpty(zone))
                 .setKeptWhenSlow(node.isKeptWhenSlow)
+                .setSingleReplica(isSingleReplica)
                 .setShardCount(shardCount)
                 .setGroupCount(groupCount)
                 .setReplicaSet(ReplicaSet.parseText(replicaSet))

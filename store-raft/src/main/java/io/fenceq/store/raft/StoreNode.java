@@ -167,7 +167,8 @@ public final class StoreNode implements AutoCloseable {
                 groupCount,
                 "shardCount=" + options.shardCount()
                         + (options.replicaSet().count() == 1 ? "" : ", replicaSet=" + options.replicaSet()),
-                security);
+                security,
+                options.isSingleReplica());
         HealthMonitor health = addResource(new HealthMonitor(options.nodeName(), Integer.MAX_VALUE, security));
         ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
                 consensusOptions,
@@ -284,6 +285,11 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public List<String> getReplicaAddresses() {
             return consensus.getMemberAddresses();
+        }
+
+        @Override
+        public List<String> getKnownAddresses() {
+            return consensus.getKnownAddresses();
         }
 
         @Override

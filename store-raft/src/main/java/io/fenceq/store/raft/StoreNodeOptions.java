@@ -23,6 +23,7 @@ import java.util.TreeMap;
  * @param cacheBytes the memory for the cache and filters, or 0 for their default share of {@code memoryBudgetBytes}
  * @param diskQuotaBytes the data directory's share of its disk, or {@link #NO_DISK_QUOTA}
  * @param isKeptWhenSlow whether the node keeps its leadership although it is slower than the others
+ * @param isSingleReplica whether a one-node store refuses other replicas, and in return starts from a copy without an operator
  */
 public record StoreNodeOptions(
         Path dataDirectory,
@@ -37,7 +38,8 @@ public record StoreNodeOptions(
         long cacheBytes,
         long diskQuotaBytes,
         WriteTimeouts writeTimeouts,
-        boolean isKeptWhenSlow) {
+        boolean isKeptWhenSlow,
+        boolean isSingleReplica) {
     public static final int DEFAULT_SHARD_COUNT = 1024;
 
     /** The count of an existing cluster, and for a new one a group per host. See journal/locality.md. */
@@ -87,6 +89,7 @@ public record StoreNodeOptions(
         private long diskQuotaBytes = NO_DISK_QUOTA;
         private WriteTimeouts writeTimeouts = WriteTimeouts.NONE;
         private boolean isKeptWhenSlow;
+        private boolean isSingleReplica;
 
         private Builder(Path dataDirectory, String nodeName, Map<String, String> addressByNodeName) {
             this.dataDirectory = dataDirectory;
@@ -146,6 +149,11 @@ public record StoreNodeOptions(
             return this;
         }
 
+        public Builder setSingleReplica(boolean isSingleReplica) {
+            this.isSingleReplica = isSingleReplica;
+            return this;
+        }
+
         public StoreNodeOptions build() {
             return new StoreNodeOptions(
                     dataDirectory,
@@ -160,7 +168,8 @@ public record StoreNodeOptions(
                     cacheBytes,
                     diskQuotaBytes,
                     writeTimeouts,
-                    isKeptWhenSlow);
+                    isKeptWhenSlow,
+                    isSingleReplica);
         }
     }
 

@@ -15,7 +15,6 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,15 +72,15 @@ class ReplicaSetsTest {
     void refusesAddressesOfTwoClusters() throws Exception {
         String first = startSet(ReplicaSet.SINGLE);
         String second = startSet(ReplicaSet.SINGLE);
+        String alias = first.replace(LoopbackPorts.HOST, "localhost");
         String unreachable = LoopbackPorts.reserveAddress();
 
         assertRefused("belong to different clusters", first, unreachable, second);
         assertExportRefused("belong to different clusters", first, unreachable, second);
-        assertInstanceOf(WriteResult.Acquired.class, acquireShard(connectClient(unreachable, first), 0, 7));
-        assertEquals(7, exportFirstShard(unreachable, first).owner());
+        assertInstanceOf(WriteResult.Acquired.class, acquireShard(connectClient(unreachable, first, alias), 0, 7));
+        assertEquals(7, exportFirstShard(unreachable, first, alias).owner());
     }
 
-    /** A broker has no state and no configured cluster ID to compare with the only answer. */
     @Test
     void refusesForeignClusterWhileOwnClusterIsDown() throws Exception {
         String own = startSet(ReplicaSet.SINGLE);
@@ -88,12 +88,12 @@ class ReplicaSetsTest {
         acquireShard(connectClient(own), 0, 7);
         nodes.remove(0).close();
 
-        KnownIssue.expectFailure(
-                "the client joined the foreign cluster",
-                () -> assertThrows(
-                        Exception.class,
-                        () -> acquireShard(connectClient(own, foreign), 0, 7),
-                        "the client joined the foreign cluster"));
+        CompletableFuture<Store> connection =
+                RaftStoreClient.connect(clientLoop, TransportSecurity.PLAINTEXT, List.of(own, foreign), "test");
+        assertThrows(
+                TimeoutException.class,
+                () -> connection.get(3, TimeUnit.SECONDS),
+                "the client joined the foreign cluster");
     }
 
     @Test

@@ -24,6 +24,7 @@ import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.disk.Disk;
@@ -177,6 +178,24 @@ class StoreNodeTest {
 
             assertAllRowsPresent(store);
             assertFalse(Files.exists(directory.resolve("store-0/state/group-1")));
+        }
+    }
+
+    @Test
+    void connectsThroughOneReplicaThatKnowsTheOtherAddressAsRemoved() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            connectAndAcquire(cluster);
+            cluster.assignAddress("store-3");
+            cluster.startNode("store-3");
+            List<String> seedAddresses = cluster.getAddresses().subList(0, 2);
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .changeReplicas(seedAddresses.get(1), Set.of("store-3"), Set.of("store-0"), TIMEOUT);
+            cluster.stopNode("store-0");
+
+            try (var exporter = new RaftStoreExporter(TransportSecurity.PLAINTEXT, seedAddresses)) {
+                assertTrue(exporter.exportShard(SHARD, rows -> {}).epoch() > 0);
+            }
         }
     }
 

@@ -4,15 +4,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
 import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +46,7 @@ record ClusterDiscovery(
     /** Repeats {@link #describeSets} until it succeeds, the seeds prove invalid, or the result is cancelled. */
     CompletableFuture<List<ClusterDescription>> waitForSets() {
         var result = new CompletableFuture<List<ClusterDescription>>();
-        eventLoop.execute(() -> runAttempt(result, /* isFirstAttempt= */ true));
+        eventLoop.execute(() -> runAttempt(result, /* previousFailure= */ ""));
         return result;
     }
 
@@ -53,11 +58,53 @@ record ClusterDiscovery(
         List<CompletableFuture<SeedResponse>> responses =
                 seedAddresses.stream().map(this::askSeed).toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(unused -> mergeResponses(
-                        responses.stream().map(CompletableFuture::join).toList()));
+                .thenCompose(unused -> {
+                    List<SeedResponse> results =
+                            responses.stream().map(CompletableFuture::join).toList();
+                    return mergeResponses(results)
+                            .thenCompose(sets -> requireMajorityOfSeeds(results).thenApply(ignored -> sets));
+                });
     }
 
-    private void runAttempt(CompletableFuture<List<ClusterDescription>> result, boolean isFirstAttempt) {
+    /**
+     * Fails unless more than half of the seeds have answered, or are known to a node that has. Otherwise the answers may be
+     * from a mistaken address, while the intended cluster is down.
+     */
+    private CompletableFuture<Void> requireMajorityOfSeeds(List<SeedResponse> responses) {
+        Set<String> unconfirmedSeeds = new ConcurrentSkipListSet<>(seedAddresses);
+        int seedCount = unconfirmedSeeds.size();
+        BooleanSupplier hasMajority = () -> 2 * unconfirmedSeeds.size() < seedCount;
+        List<String> answeringSeeds = new ArrayList<>();
+        for (SeedResponse response : responses) {
+            ClusterDescription description = response.description();
+            if (description == null) continue;
+            answeringSeeds.add(response.address());
+            unconfirmedSeeds.remove(response.address());
+            unconfirmedSeeds.removeAll(description.replicaAddresses());
+        }
+        if (hasMajority.getAsBoolean()) return CompletableFuture.completedFuture(null);
+        return CompletableFuture.allOf(answeringSeeds.stream()
+                        .map(address -> listKnownAddresses(address).thenAccept(unconfirmedSeeds::removeAll))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(unused -> hasMajority.getAsBoolean()
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(new IOException("the store addresses " + unconfirmedSeeds
+                                + " do not answer and are unknown to " + answeringSeeds
+                                + ", which may belong to another cluster; start those nodes, or correct --store")));
+    }
+
+    /** Yields no address after a failure. Releases up to 0.4.0 reject the request. */
+    private CompletableFuture<List<String>> listKnownAddresses(String address) {
+        return AdminConnection.sendSingleRequest(
+                        eventLoop,
+                        security,
+                        address,
+                        clientName,
+                        AdminConnection.Request.withoutBody(Messages.LIST_KNOWN_ADDRESSES, Lists::readStrings))
+                .exceptionally(failure -> List.of());
+    }
+
+    private void runAttempt(CompletableFuture<List<ClusterDescription>> result, String previousFailure) {
         if (result.isDone()) return;
         describeSets().whenComplete((sets, failure) -> {
             Throwable cause = failure == null ? null : Throwables.getRootCause(failure);
@@ -66,11 +113,10 @@ record ClusterDiscovery(
             } else if (cause instanceof InvalidSeedsException) {
                 result.completeExceptionally(cause);
             } else if (!result.isDone()) {
-                if (isFirstAttempt) LOG.warn("Waiting for the store: {}", cause.getMessage());
+                String message = String.valueOf(cause.getMessage());
+                if (!message.equals(previousFailure)) LOG.warn("Waiting for the store: {}", message);
                 eventLoop.schedule(
-                        () -> runAttempt(result, /* isFirstAttempt= */ false),
-                        NodeConnection.RECONNECT_DELAY_MILLIS,
-                        MILLISECONDS);
+                        () -> runAttempt(result, message), NodeConnection.RECONNECT_DELAY_MILLIS, MILLISECONDS);
             }
         });
     }

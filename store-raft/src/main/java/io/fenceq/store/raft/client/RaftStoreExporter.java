@@ -40,7 +40,7 @@ public final class RaftStoreExporter implements StoreExporter {
     private final Map<GroupId, Export> exportsByGroup = new HashMap<>();
     private long keepAliveNanos;
 
-    /** {@code seedAddresses} must include a running node of each replica set, and no node of another store. */
+    /** {@code seedAddresses} must include a running node of each replica set, and satisfy {@link ClusterDiscovery}. */
     public RaftStoreExporter(TransportSecurity security, List<String> seedAddresses)
             throws IOException, InterruptedException {
         this.security = security;

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param peers host:port by node name: this node, and all replicas of a new cluster or at least one of an existing one
  * @param clusterSettings opaque text that is fixed at initialization, such as the shard count; a node whose value or
  *     {@code groupCount} differs from its cluster's is refused
+ * @param isSingleReplica whether the group never gets other members, so that a copy cannot predate their addition
  */
 public record ConsensusOptions(
         Path directory,
@@ -21,7 +22,19 @@ public record ConsensusOptions(
         Map<String, String> peers,
         int groupCount,
         String clusterSettings,
-        TransportSecurity security) {
+        TransportSecurity security,
+        boolean isSingleReplica) {
+    public ConsensusOptions(
+            Path directory,
+            String nodeName,
+            String zone,
+            Map<String, String> peers,
+            int groupCount,
+            String clusterSettings,
+            TransportSecurity security) {
+        this(directory, nodeName, zone, peers, groupCount, clusterSettings, security, /* isSingleReplica= */ false);
+    }
+
     public ConsensusOptions {
         peers = Map.copyOf(peers);
         if (!zone.isEmpty()) NodeNames.checkName("zone", zone);

@@ -56,6 +56,9 @@ public final class Messages {
      */
     public static final byte OPEN_RELAY = 17;
 
+    /** Request. The reply lists every replica address that the node knows, also those of removed replicas (strings). */
+    public static final byte LIST_KNOWN_ADDRESSES = 21;
+
     /** The name of the only client that may read and write while the recovery lock is set. No broker can have it. */
     public static final String RECOVERY_CLIENT_NAME = "store recover";
 

@@ -37,6 +37,8 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                                                 host.getLayout(), host.getReplicaAddresses(), host.getReplicaSet())
                                         .encode(startResult(requestId))
                                 : Messages.encodeRetry(requestId, "the store is not initialized"));
+            case Messages.LIST_KNOWN_ADDRESSES ->
+                connection.send(Lists.writeStrings(startResult(requestId), host.getKnownAddresses()));
             case Messages.INITIALIZE_CLUSTER -> {
                 if (!host.isInitialized()) host.initializeCluster();
                 if (host.isInitialized())

@@ -29,6 +29,11 @@ public interface StoreHost {
     /** Returns host:port of every replica, as far as this node knows them. */
     List<String> getReplicaAddresses();
 
+    /** Also includes the removed replicas that this node still knows. */
+    default List<String> getKnownAddresses() {
+        return getReplicaAddresses();
+    }
+
     List<String> getReplicaNames();
 
     /** Returns the groups whose preferred leader is this node. */

@@ -197,6 +197,11 @@ public final class ConsensusHost<R> implements AutoCloseable {
         return List.copyOf(addresses.isEmpty() ? options.peers().values() : addresses);
     }
 
+    /** Returns the addresses of this node and of every peer that it calls, also of removed replicas. */
+    public List<String> getKnownAddresses() {
+        return groups.get(0).getKnownAddresses();
+    }
+
     /**
      * Adds and removes replicas in every group, while the groups serve. Doing both at once moves a replica. An added node
      * must be running, with a current replica among its peers, and joins once it has caught up. The future fails with an

@@ -36,8 +36,10 @@ import io.fenceq.store.raft.consensus.members.MemberChanges;
 import io.fenceq.store.raft.consensus.network.Peer;
 import io.fenceq.store.raft.consensus.network.PeerNetwork;
 import io.fenceq.store.raft.consensus.node.GroupContext;
+import io.fenceq.store.raft.consensus.recovery.Generations;
 import io.fenceq.store.raft.consensus.recovery.Recovery;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
+import io.fenceq.store.raft.consensus.storage.GenerationFile;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
 import io.fenceq.store.raft.consensus.storage.ReplicaFiles;
 import io.fenceq.transport.TransportServer.Assignment;
@@ -53,6 +55,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of one Raft group: assembles its parts, routes its requests, and starts and stops it. */
@@ -77,6 +80,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private final StateChecksums checksums = new StateChecksums();
 
     private final ReplicaFiles files;
+    private final Generations generations;
     private final StatusPoller poller;
     private final Recovery recovery;
     private final PeerNetwork network;
@@ -110,15 +114,18 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         this.files = new ReplicaFiles(context, stateMachine);
         this.network = new PeerNetwork(context, files::getDurableProgress, this::handleRequest, this::handleDisconnect);
         String address = requireNonNull(context.options().peers().get(context.getNodeName()));
-        this.poller = new StatusPoller(network, address, this::advanceRecovery);
+        this.io = new EventLoopIo(context, network);
+        this.generations = GenerationFile.loadGenerations(context, io, this::exchangeStatuses);
+        this.poller = new StatusPoller(network, address, generations::getSavedPair, this::advanceRecovery);
         this.recovery = new Recovery(
                 context.group(),
                 context.getNodeName(),
+                context.options().isSingleReplica(),
                 files,
+                generations,
                 poller,
                 System::currentTimeMillis,
                 () -> startNode(files.getStorage()));
-        this.io = new EventLoopIo(context, network);
         leadership.addListener(batcher::appendEntries);
     }
 
@@ -134,8 +141,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private void onTick() {
         IoAction tick = () -> {
             network.getPeers().forEach(Peer::maintainConnection);
-            poller.pollPeers();
-            advanceRecovery();
+            exchangeStatuses();
             recovery.onTick(context.identity().hasCluster());
             Running current = running;
             if (current != null) {
@@ -161,11 +167,20 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 () -> isSavingCommittedEntry = false);
     }
 
+    private void exchangeStatuses() {
+        poller.pollPeers();
+        advanceRecovery();
+    }
+
     private void advanceRecovery() {
+        runRecoveryStep(recovery::evaluateStatuses);
+    }
+
+    private void runRecoveryStep(IoAction evaluation) {
         if (isHalted) return;
         IoAction step = () -> {
             context.identity().resolveCluster(poller.getResponses());
-            if (context.identity().hasCluster()) recovery.evaluateStatuses();
+            if (context.identity().hasCluster()) evaluation.run();
         };
         step.runOrReport("Starting group " + context.group(), context.onFatalError());
     }
@@ -175,7 +190,9 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 .createStatus()
                 .setZone(context.options().zone())
                 .putAllMemberAddresses(getMemberAddresses())
-                .setGroup(createStatus().setWitnessedProgress(requester.getEarlierProgress()))
+                .setGroup(createStatus()
+                        .setWitnessedProgress(requester.getEarlierProgress())
+                        .setGenerations(generations.getSavedPair(requester.getName())))
                 .build();
     }
 
@@ -243,7 +260,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private void handleRequest(Peer sender, Message request, Consumer<Message> responder) {
         Running current = running;
         if (current != null) current.node().recordRequest(sender.getName());
-        if (request instanceof StatusRequest) {
+        if (request instanceof StatusRequest statusRequest) {
+            runRecoveryStep(() -> recovery.evaluateRequest(sender.getName(), statusRequest));
             responder.accept(createStatusFor(sender));
         } else if (current == null || isHalted) {
             responder.accept(ErrorResponses.createError("Node " + context.getNodeName() + " is not running"));
@@ -257,7 +275,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                                     .build()),
                     responder);
         } else if (request instanceof ChangeMembersRequest change) {
-            respondWhenDone(current.memberChanges().changeMembers(change), responder);
+            respondWhenDone(startMemberChange(current, change), responder);
         } else if (request instanceof InstallSnapshotRequest install
                 && !current.node()
                         .checkLeaderLog(
@@ -362,6 +380,14 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return network.getAddresses(files.getAllMembers());
     }
 
+    List<String> getKnownAddresses() {
+        return Stream.concat(
+                        context.options().peers().values().stream(),
+                        network.getPeers().stream().map(Peer::getAddress))
+                .distinct()
+                .toList();
+    }
+
     /** Has the group's leader carry out {@code request}. */
     CompletableFuture<ChangeMembersResponse> changeMembers(ChangeMembersRequest request) {
         Running current = running;
@@ -373,7 +399,15 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             return network.callPeer(leaderName, request, ChangeMembersResponse.class);
         }
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(current.memberChanges()::changeMembers, context.eventLoop());
+                .thenComposeAsync(change -> startMemberChange(current, change), context.eventLoop());
+    }
+
+    private CompletableFuture<ChangeMembersResponse> startMemberChange(Running current, ChangeMembersRequest request) {
+        if (!context.options().isSingleReplica() || getMembers().size() > 1 || request.getAddedNamesCount() == 0)
+            return current.memberChanges().changeMembers(request);
+        return CompletableFuture.completedFuture(ChangeMembersResponse.newBuilder()
+                .setRefusal("Adding replicas is refused: node " + context.getNodeName() + " runs with --single-replica")
+                .build());
     }
 
     /** Hands leadership over. The future completes once another replica leads, or at a timeout, and never fails. */

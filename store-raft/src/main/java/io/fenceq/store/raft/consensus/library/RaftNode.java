@@ -146,7 +146,8 @@ public final class RaftNode implements MemberChanges.Leader {
             });
         } else if (request instanceof RequestVoteRequest vote) {
             // The library treats a vote that is never answered like a rejected one.
-            if (recovery.canCampaign(Positions.getCandidateLastEntry(vote))
+            if (recovery.canExchangeVotesWith(peerName)
+                    && recovery.canCampaign(Positions.getCandidateLastEntry(vote))
                     && admitCandidate(context.getNodeName(), vote)) {
                 network.sendRequest(
                         peerName, request, response -> context.tryRunOnWorker(() -> callback.accept(response)));
@@ -187,6 +188,7 @@ public final class RaftNode implements MemberChanges.Leader {
                 responder.accept(response);
             }
         } else if (request instanceof RequestVoteRequest vote
+                && recovery.canExchangeVotesWith(senderName)
                 && recovery.canVoteFor(Positions.getCandidateLastEntry(vote))
                 && admitCandidate(senderName, vote)) {
             context.respondOnWorker(

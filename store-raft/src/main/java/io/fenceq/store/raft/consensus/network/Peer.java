@@ -56,7 +56,7 @@ public final class Peer implements ConnectionListener {
     }
 
     /** May be called on any thread. */
-    String getAddress() {
+    public String getAddress() {
         return address;
     }
 

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,9 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-    /** How long an intact replica waits at its start for a peer that neither answers nor refuses the connection. */
+    /** How long a starting replica waits for a reachable peer to answer and to save its generation. */
     private static final int WITNESS_TIMEOUT_TICKS = 2_000 / Ticks.TICK_MILLIS;
 
+    private static final int GENERATION_INTERVAL_TICKS = 1_000 / Ticks.TICK_MILLIS;
     private static final int WAIT_LOG_INTERVAL_TICKS = 10_000 / Ticks.TICK_MILLIS;
 
     /** A membership version holds a term in 31 bits, so a wrong clock must not use them up. */
@@ -46,7 +50,9 @@ public final class Recovery {
 
     private final int group;
     private final String nodeName;
+    private final boolean isSingleReplica;
     private final RecoveryStorage storage;
+    private final Generations generations;
     private final StatusPoller poller;
     private final LongSupplier wallClockMillis;
     private final Runnable onAdmitted;
@@ -76,18 +82,28 @@ public final class Recovery {
     private boolean isSecondRound;
     private boolean isAdmitted;
     private long tickCount;
+    /** The last tick without a complete survey. */
+    private long surveyTickCount;
+
+    private Position intervalStartProgress = Positions.ZERO;
+    /** The peers whose record of this replica has been compared with its disk. */
+    private final Set<String> comparedPeers = ConcurrentHashMap.newKeySet();
 
     /** Calls {@code onAdmitted} once, when the Raft node may start. */
     public Recovery(
             int group,
             String nodeName,
+            boolean isSingleReplica,
             RecoveryStorage storage,
+            Generations generations,
             StatusPoller poller,
             LongSupplier wallClockMillis,
             Runnable onAdmitted) {
         this.group = group;
         this.nodeName = nodeName;
+        this.isSingleReplica = isSingleReplica;
         this.storage = storage;
+        this.generations = generations;
         this.poller = poller;
         this.wallClockMillis = wallClockMillis;
         this.onAdmitted = onAdmitted;
@@ -112,11 +128,13 @@ public final class Recovery {
         return finding;
     }
 
+    /** Returns false while {@code peerName} may yet show this disk to be outdated. May be called on any thread. */
+    public boolean canExchangeVotesWith(String peerName) {
+        return comparedPeers.contains(peerName);
+    }
+
     /** Even an intact replica can lack a committed entry that it has acknowledged, after a block-level rollback. */
     public boolean canVoteFor(Position candidateLastEntry) {
-        // An entry of a later term can follow a recovery without this disk, which only a peer's status shows.
-        VoteState votes = storage.findVotes();
-        if (lastEntryByPeer.isEmpty() && votes != null && votes.getTerm() < candidateLastEntry.getTerm()) return false;
         return !Positions.isBefore(candidateLastEntry, peerCommittedEntry)
                 && (isIntact() || !Positions.isBefore(candidateLastEntry, voteFloor));
     }
@@ -143,6 +161,11 @@ public final class Recovery {
 
     public void onTick(boolean hasCluster) {
         tickCount++;
+        if (tickCount % GENERATION_INTERVAL_TICKS == 0) {
+            Position progress = storage.createStatus().getDurableProgress();
+            if (!progress.equals(intervalStartProgress)) generations.startInterval();
+            intervalStartProgress = progress;
+        }
         if (isAdmitted || tickCount % WAIT_LOG_INTERVAL_TICKS != WITNESS_TIMEOUT_TICKS + 1) {
             return;
         }
@@ -173,22 +196,56 @@ public final class Recovery {
         VoteState votes = storage.findVotes();
         if (votes != null) {
             checkWitnesses(votes);
-            if ((!isAdmitted || isFirstAnswerOfPeer) && votes.isIntact() && predatesRecovery(ownTerm)) {
-                unchallengedProgress = null;
-                votes.markAsSuspect();
-                if (isAdmitted) {
-                    throw new IOException("this directory predates a recovery of group " + group
-                            + "; restart this node to recover it from its peers");
-                }
+            if ((!isAdmitted || isFirstAnswerOfPeer) && votes.isIntact() && predatesRecovery(ownTerm, getMembers())) {
+                markAsOutdated("this directory predates a recovery of group " + group);
             }
             votes.proposeMinEpoch(LeaseRecord.deriveEpochFromClock(wallClockMillis.getAsLong()));
             adoptPeerState(votes);
         }
+        for (Map.Entry<String, GroupStatus> peer : poller.getStatuses().entrySet()) {
+            GroupStatus status = peer.getValue();
+            compareGenerations(peer.getKey(), status.hasGenerations() ? status.getGenerations() : null);
+        }
         if (!isIntact()) {
             recoverFromPeers();
-        } else if (!isAdmitted && (tickCount >= WITNESS_TIMEOUT_TICKS || poller.haveReachablePeersAnswered())) {
+        } else if (!isAdmitted
+                && (tickCount >= WITNESS_TIMEOUT_TICKS
+                        || (poller.haveReachablePeersAnswered()
+                                && haveAnsweringMembersSavedGeneration(getMembers())))) {
             admitReplica();
         }
+    }
+
+    /** Covers a peer to which this replica cannot connect. The conditions of {@link #evaluateStatuses} apply. */
+    public void evaluateRequest(String peerName, StatusRequest request) throws IOException {
+        compareGenerations(peerName, request.hasGenerations() ? request.getGenerations() : null);
+    }
+
+    /** {@code peerPair} is null for releases up to 0.4.0. */
+    private void compareGenerations(String peerName, @Nullable GenerationPair peerPair) throws IOException {
+        if (peerPair != null) {
+            if (isIntact() && generations.isDiskOutdated(peerName, peerPair)) {
+                markAsOutdated("the disk was rolled back, or predates a recovery or a replacement: it has generation "
+                        + generations.getSavedPair(peerName).getOwn() + ", but " + peerName + " saw "
+                        + peerPair.getWitnessed());
+            }
+            generations.recordPeerPair(peerName, peerPair, /* canAdvance= */ isAdmitted || isIntact());
+        }
+        comparedPeers.add(peerName);
+    }
+
+    private boolean haveAnsweringMembersSavedGeneration(List<String> members) {
+        return members.stream()
+                .filter(poller.getResponses()::containsKey)
+                .noneMatch(generations::isAcknowledgmentPending);
+    }
+
+    /** Makes an intact replica suspect, and throws if its Raft node has started. */
+    private void markAsOutdated(String finding) throws IOException {
+        unchallengedProgress = null;
+        requireNonNull(storage.findVotes()).markAsSuspect();
+        if (isAdmitted) throw new IOException(finding + "; restart this node to recover it from its peers");
+        LOG.warn("Group {}: {}", group, finding);
     }
 
     private void recordPeerEntries() {
@@ -200,7 +257,11 @@ public final class Recovery {
 
     /** Returns the statuses of the intact peers that share a configuration with this replica. */
     private Stream<GroupStatus> streamIntactMembers() {
-        return storage.createStatus().getMembersList().stream()
+        return streamIntactMembers(storage.createStatus().getMembersList());
+    }
+
+    private Stream<GroupStatus> streamIntactMembers(List<String> members) {
+        return members.stream()
                 .map(name -> poller.getStatuses().getOrDefault(name, GroupStatus.getDefaultInstance()))
                 .filter(status -> status.getCondition() == Condition.INTACT
                         && status.getMembersList().contains(nodeName));
@@ -215,8 +276,8 @@ public final class Recovery {
     }
 
     /** Returns whether the group has continued after a loss without this disk, whose entries it may have replaced. */
-    private boolean predatesRecovery(long ownTerm) {
-        return streamIntactMembers()
+    private boolean predatesRecovery(long ownTerm, List<String> members) {
+        return streamIntactMembers(members)
                 .anyMatch(status -> ownTerm < status.getRecoveryTerm()
                         && status.getRecoveryTerm() < status.getLastEntry().getTerm());
     }
@@ -244,14 +305,8 @@ public final class Recovery {
                 // The lost disk can have had entries that were never committed, which the recovered log will not reach.
                 votes.raiseLostProgress(witnessed);
             } else if (Positions.isBefore(Positions.max(unchallengedProgress, votes.getLostProgress()), witnessed)) {
-                String finding = "the disk was rolled back to " + Positions.format(unchallengedProgress) + ", but "
-                        + peer.getKey() + " saw it at " + Positions.format(witnessed);
-                unchallengedProgress = null;
-                votes.setIntact(false);
-                if (isAdmitted) {
-                    throw new IOException(finding + "; restart this node to recover it from its peers");
-                }
-                LOG.warn("Group {}: {}", group, finding);
+                markAsOutdated("the disk was rolled back to " + Positions.format(unchallengedProgress) + ", but "
+                        + peer.getKey() + " saw it at " + Positions.format(witnessed));
             }
         }
     }
@@ -265,8 +320,11 @@ public final class Recovery {
             poller.startNewRound();
             return;
         }
+        if (survey == null) surveyTickCount = tickCount;
         boolean isAdmissionDue = survey != null && !isAdmitted;
         if (survey != null && !isAdmitted) {
+            generations.supersedeEarlierDisks(wallClockMillis.getAsLong());
+            if (!areEarlierDisksFenced(survey)) return;
             adoptSurvey(survey);
         } else if (survey != null) {
             lowerVoteFloor(survey);
@@ -290,6 +348,16 @@ public final class Recovery {
         if (isAdmissionDue) admitReplica();
     }
 
+    /** Returns whether the surveyed members will expose an earlier disk of this replica, should it return. */
+    private boolean areEarlierDisksFenced(Survey survey) {
+        boolean hasRecovery = survey.mayHaveLostWrites()
+                || poller.getStatuses().values().stream().anyMatch(status -> status.getRecoveryTerm() > 0);
+        // One member's stalled disk must not block the replacement of a minority.
+        boolean hasTimedOut = !hasRecovery && tickCount - surveyTickCount >= WITNESS_TIMEOUT_TICKS;
+        return generations.isMinGenerationSaved()
+                && (hasTimedOut || haveAnsweringMembersSavedGeneration(survey.members()));
+    }
+
     /** The old floor can be an uncommitted entry that its leader has lost, or that only a removed leader has. */
     private void lowerVoteFloor(Survey survey) {
         Position newFloor = survey.memberFloor();
@@ -308,7 +376,8 @@ public final class Recovery {
         statusByNode.put(nodeName, createOwnStatus().build());
         Survey survey = Survey.evaluateStatuses(nodeName, statusByNode);
         if (survey != null && mayMissLongerLog(survey)) survey = null;
-        if (survey == null || !needsOperator(survey) || isLossAccepted) {
+        if (survey != null && mayPredateAddedMembers(survey)) survey = survey.toMajorityLoss();
+        if (survey == null || !survey.isMajorityLost() || isLossAccepted) {
             majorityLoss = null;
             return survey;
         }
@@ -332,10 +401,11 @@ public final class Recovery {
                         && Positions.isBefore(survey.voteFloor(), peer.getValue()));
     }
 
-    /** A copy of the only member can predate the addition of the peers that have not answered. */
-    private boolean needsOperator(Survey survey) {
-        return survey.isMajorityLost()
-                || (survey.isEveryReplicaACopy() && isOnlyMember(survey.members()) && !poller.haveAllPeersAnswered());
+    /** Copies of one or two members can predate the growth of the group, of which they are then a minority. */
+    private boolean mayPredateAddedMembers(Survey survey) {
+        return survey.isEveryReplicaACopy()
+                && survey.members().size() < 3
+                && !(isSingleReplica && isOnlyMember(survey.members()) && poller.haveAllPeersAnswered());
     }
 
     private boolean isOnlyMember(List<String> members) {
@@ -357,8 +427,12 @@ public final class Recovery {
 
     private void adoptSurvey(Survey survey) throws IOException {
         GroupStatus own = storage.createStatus().build();
+        // A Raft message can have raised the vote's term, and a damaged log names no members.
+        long dataTerm =
+                Math.max(own.getLastEntry().getTerm(), own.getStateEntry().getTerm());
         boolean isDiskObsolete =
-                own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0 && predatesRecovery(getOwnTerm());
+                own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0
+                        && predatesRecovery(dataTerm, survey.members());
         if (isDiskObsolete) {
             LOG.warn(
                     "Group {}: this directory predates a recovery of the group. Its data is discarded and copied again",

@@ -32,6 +32,18 @@ record Survey(
         boolean isEveryReplicaACopy,
         long minEpoch,
         List<String> members) {
+    /** Leaves the decision, and the raising of the epochs, to {@code store recover}. */
+    Survey toMajorityLoss() {
+        return new Survey(
+                maxTerm,
+                voteFloor,
+                memberFloor,
+                /* isMajorityLost= */ true,
+                /* isEveryReplicaACopy= */ false,
+                0,
+                members);
+    }
+
     boolean mayHaveLostWrites() {
         return isMajorityLost || isEveryReplicaACopy;
     }

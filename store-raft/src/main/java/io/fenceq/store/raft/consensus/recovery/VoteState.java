@@ -68,7 +68,8 @@ public final class VoteState {
     }
 
     public void setCheckpointIndex(long index) throws IOException {
-        if (index != vote.getCheckpointIndex()) updateVote(builder -> builder.setCheckpointIndex(index));
+        if (index != vote.getCheckpointIndex())
+            updateVote(builder -> builder.setCheckpointIndex(index).setHasRestoredCheckpoint(true));
     }
 
     void raiseRecoveryTerm(long term) throws IOException {

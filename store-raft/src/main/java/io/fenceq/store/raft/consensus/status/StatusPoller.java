@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.consensus.status;
 
 import com.google.common.collect.Maps;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
@@ -10,19 +11,23 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Asks each peer for its status at every tick, and keeps the last answer of those that are answering. */
 public final class StatusPoller {
     private final PeerLinks links;
-    private final StatusRequest request;
+    private final String ownAddress;
+    private final Function<String, GenerationPair> generationSource;
     private final Runnable onStatus;
     private final Map<String, StatusResponse> responsesByPeer = new TreeMap<>();
     private final Set<String> polledPeers = new HashSet<>();
     private long round;
 
-    public StatusPoller(PeerLinks links, String ownAddress, Runnable onStatus) {
+    public StatusPoller(
+            PeerLinks links, String ownAddress, Function<String, GenerationPair> generationSource, Runnable onStatus) {
         this.links = links;
-        this.request = StatusRequest.newBuilder().setAddress(ownAddress).build();
+        this.ownAddress = ownAddress;
+        this.generationSource = generationSource;
         this.onStatus = onStatus;
     }
 
@@ -76,6 +81,10 @@ public final class StatusPoller {
         long requestRound = round;
         for (String name : links.getPeerNames()) {
             if (!polledPeers.add(name)) continue;
+            StatusRequest request = StatusRequest.newBuilder()
+                    .setAddress(ownAddress)
+                    .setGenerations(generationSource.apply(name))
+                    .build();
             links.sendRequest(name, request, response -> {
                 polledPeers.remove(name);
                 if (response instanceof StatusResponse status && requestRound == round) {

@@ -74,6 +74,8 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
                     context.group());
             votes.markAsCopy();
         }
+        // A node creates each group's marker before it joins a cluster.
+        if (context.identity().hasCluster() && savedVote == null && progress == null) votes.markAsSuspect();
         snapshot = Objects.requireNonNullElse(
                 Disk.readRecord(
                         directory.resolve(SNAPSHOT_FILE),
@@ -129,10 +131,12 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
             LOG.error("Group {}: {}. This replica is suspect until it has caught up", context.group(), loss);
             votes.markAsSuspect();
         }
-        // Releases up to 0.4.0 saved no term with the state, which has applied the entries of this log.
-        Position stateEntry = state.lastEntry().getTerm() > 0
-                ? state.lastEntry()
-                : getEntryPosition(state.lastEntry().getIndex());
+        // Releases up to 0.4.0 saved no term with the state. This log has that term, unless a checkpoint was to replace
+        // it.
+        Position stateEntry =
+                state.lastEntry().getTerm() > 0 || votes.getRecord().getHasRestoredCheckpoint()
+                        ? state.lastEntry()
+                        : getEntryPosition(state.lastEntry().getIndex());
         committedEntry = Stream.of(
                         stateEntry,
                         getEntryPosition(getSnapshotIndex()),
@@ -179,7 +183,9 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     static void deleteFiles(GroupContext context) throws IOException {
         Files.deleteIfExists(context.getDirectory().resolve(VOTE_FILE));
         context.tuning().disk().syncDirectory(context.getDirectory());
-        Disk.deleteDirectory(context.getDirectory());
+        for (Path path : Disk.listFiles(context.getDirectory())) {
+            if (!path.getFileName().toString().startsWith(GenerationFile.FILE_NAME)) Disk.deleteDirectory(path);
+        }
     }
 
     public SegmentedLog getLog() {

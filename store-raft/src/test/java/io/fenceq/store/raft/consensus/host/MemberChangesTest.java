@@ -10,7 +10,6 @@ import com.google.common.collect.Sets;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
-import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -170,12 +169,14 @@ final class MemberChangesTest {
     }
 
     @Test
-    void knownIssueNeverElectsACopyOfTheFirstReplicaWhoseOptionsListNoPeer() throws Exception {
+    void neverElectsACopyOfTheFirstReplicaWhoseOptionsListNoPeer() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 1, List.of("a"))) {
             TestFiles.copyDirectory(growFromOneReplica(cluster), cluster.getDataDirectory("a"));
             cluster.limitPeers("a", List.of());
             TestReplica outdated = cluster.startReplica("a");
-            KnownIssue.expectFailure("the outdated replica leads", () -> assertWaitsForOperator(outdated));
+            assertWaitsForOperator(outdated);
+            for (String name : List.of("b", "c")) cluster.startReplica(name);
+            cluster.assertNothingLost();
         }
     }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.LogSegment;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,9 +62,19 @@ final class ReplicaIntegrityTest {
     }
 
     @Test
-    void knownIssueWaitsAfterABlockLevelRollbackWhileTheCompleteLogIsDown() throws Exception {
+    void waitsAfterABlockLevelRollbackWhileTheCompleteLogIsDown() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
+
+            assertStopsAndWaitsForReplicaA(cluster);
+        }
+    }
+
+    /** The disks of b and c equal those of a group that lost a before its last commands, and that must serve. */
+    @Test
+    void knownIssueWaitsAfterABlockLevelRollbackThatOnlyTheStoppedReplicaCanExpose() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            rollBackToAfterReplicaCStopped(cluster);
             TestReplica rolledBack = cluster.startReplica("b");
             cluster.startReplica("c");
             cluster.waitForLeader();
@@ -73,7 +85,16 @@ final class ReplicaIntegrityTest {
     @Test
     void electsNoLogThatLacksAnEntryThatARestartedPeerKnowsToBeCommitted() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
+            rollBackToAfterReplicaCStopped(cluster);
+            // A snapshot from the last second before the stop has the generation that a saved last.
+            Path generationFile = getVoteFile(cluster, "b").resolveSibling("generations");
+            new Disk()
+                    .writeRecord(
+                            generationFile,
+                            GenerationRecord.newBuilder()
+                                    .setMinGeneration(Long.MAX_VALUE / 2)
+                                    .build());
+
             // Replica a answers status requests, but cannot save its vote, so it does not win first.
             CompletableFuture<Void> diskRecovery = new CompletableFuture<>();
             cluster.startReplica("a").beforeSync = diskRecovery::join;
@@ -92,7 +113,7 @@ final class ReplicaIntegrityTest {
     @Test
     void stopsAndKeepsCommittedEntriesThatALeaderLacks() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            TestFiles.rollBackInPlace(commitWithoutReplicaC(cluster), cluster.getDataDirectory("b"));
+            rollBackToAfterReplicaCStopped(cluster);
             List<String> outdatedNames = List.of("b", "c");
             // Each election raises the term, which must exceed that of a.
             long term = Disk.readRecord(getVoteFile(cluster, "a"), VoteRecord.parser())
@@ -146,8 +167,9 @@ final class ReplicaIntegrityTest {
         }
     }
 
-    @Test
-    void replacesTheDataOfALostDiskThatReturnsAfterARecovery() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesTheDataOfALostDiskThatReturnsAfterARecovery(boolean isDamaged) throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             commitWithoutReplicaC(cluster, /* isStateFlushed= */ true);
             Path lostDisk = Files.move(cluster.getDataDirectory("b"), directory.resolve("lost-disk"));
@@ -156,6 +178,7 @@ final class ReplicaIntegrityTest {
             cluster.crashReplica("b");
             Disk.deleteDirectory(cluster.getDataDirectory("b"));
             Files.move(lostDisk, cluster.getDataDirectory("b"));
+            if (isDamaged) TestFiles.flipBit(getVoteFile(cluster, "b"), 9);
             cluster.startReplica("b");
             cluster.assertNothingLost();
         }
@@ -165,23 +188,20 @@ final class ReplicaIntegrityTest {
     void stopsOnALostDiskThatStartsBeforeTheRecoveredReplicas() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             restoreLostDiskAfterRecovery(cluster);
-            assertStopsBeforeElection(cluster);
-            cluster.crashReplica("b");
-            cluster.crashReplica("c");
-            assertWaitsForReplicaA(cluster);
+            assertStopsAndWaitsForReplicaA(cluster);
         }
     }
 
     /** Replica c has stopped before the status poll from which it would have saved the recovery term. */
     @Test
-    void knownIssueStopsOnALostDiskWhosePeerLacksTheRecoveryTerm() throws Exception {
+    void stopsOnALostDiskWhosePeerLacksTheRecoveryTerm() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             restoreLostDiskAfterRecovery(cluster);
             Path voteFile = getVoteFile(cluster, "c");
             VoteRecord vote = Disk.readRecord(voteFile, VoteRecord.parser());
             new Disk()
                     .writeRecord(voteFile, vote.toBuilder().clearRecoveryTerm().build());
-            KnownIssue.expectFailure("an incomplete log leads", () -> assertStopsBeforeElection(cluster));
+            assertStopsAndWaitsForReplicaA(cluster);
         }
     }
 
@@ -215,14 +235,18 @@ final class ReplicaIntegrityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void doesNotTakeTheLossOfEveryLogForANewGroup(boolean isCopy) throws Exception {
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void doesNotTakeTheLossOfEveryLogForANewGroup(boolean isCopy, boolean isWholeGroupDeleted) throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 1, List.of("a"))) {
             cluster.startReplica("a").host.initializeCluster();
             Path backup = cluster.createBackup("a");
             cluster.crashReplica("a");
             if (isCopy) TestFiles.copyDirectory(backup, cluster.getDataDirectory("a"));
             Disk.deleteDirectory(cluster.getLogDirectory("a"));
+            if (isWholeGroupDeleted) {
+                Disk.deleteDirectory(cluster.getLogDirectory("a").getParent());
+                Disk.deleteDirectory(cluster.getDataDirectory("a").resolve("state"));
+            }
 
             TestReplica replica = cluster.startReplica("a");
             waitUntil(
@@ -254,6 +278,20 @@ final class ReplicaIntegrityTest {
     private Path commitWithoutReplicaC(TestCluster cluster, boolean isStateFlushed) throws IOException {
         Path backup = cluster.createBackup("b");
         cluster.crashReplica("c");
+        commitAndStopReplicas(cluster, isStateFlushed);
+        return backup;
+    }
+
+    /** Stops all replicas. Only a has the last commands, and only a has seen the later state of b. */
+    private static void rollBackToAfterReplicaCStopped(TestCluster cluster) throws IOException {
+        cluster.assertNothingLost();
+        cluster.crashReplica("c");
+        Path backup = cluster.createBackup("b");
+        commitAndStopReplicas(cluster, /* isStateFlushed= */ false);
+        TestFiles.rollBackInPlace(backup, cluster.getDataDirectory("b"));
+    }
+
+    private static void commitAndStopReplicas(TestCluster cluster, boolean isStateFlushed) {
         cluster.commitCommands(10, 100);
         cluster.assertNothingLost();
         long committedIndex = cluster.getReplica("a").getState().getAppliedIndex();
@@ -266,7 +304,6 @@ final class ReplicaIntegrityTest {
         if (isStateFlushed) cluster.getReplica("b").getState().flushState().join();
         cluster.crashReplica("b");
         cluster.crashReplica("a");
-        return backup;
     }
 
     /** Stops all replicas. Replica b has its disk from before a recovery, and only a has every confirmed command. */
@@ -285,7 +322,7 @@ final class ReplicaIntegrityTest {
         Files.move(lostDisk, cluster.getDataDirectory("b"));
     }
 
-    private static void assertStopsBeforeElection(TestCluster cluster) throws IOException {
+    private static void assertStopsAndWaitsForReplicaA(TestCluster cluster) throws IOException {
         TestReplica outdated = cluster.startReplica("b");
         cluster.waitUntilServing("b");
         cluster.startReplica("c");
@@ -294,6 +331,9 @@ final class ReplicaIntegrityTest {
                 () -> outdated.fatalError.isDone() || cluster.findLeader().isPresent());
         assertEquals(Optional.empty(), cluster.findLeader(), "an incomplete log leads");
         assertTrue(String.valueOf(outdated.fatalError.getNow(null)).contains("predates a recovery"));
+        cluster.crashReplica("b");
+        cluster.crashReplica("c");
+        assertWaitsForReplicaA(cluster);
     }
 
     private static Path getVoteFile(TestCluster cluster, String name) {

@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.consensus.recovery;
 
 import com.google.common.collect.Sets;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
@@ -37,6 +38,7 @@ final class ModelDisk implements RecoveryStorage {
 
     final Set<Long> savedMinEpochs = new TreeSet<>();
     VoteState votes;
+    GenerationRecord generations = GenerationRecord.getDefaultInstance();
     int durableIndex;
     boolean isDamaged;
     /** The entry through which the state is flushed. */
@@ -66,6 +68,12 @@ final class ModelDisk implements RecoveryStorage {
     }
 
     ModelDisk createCopy() throws IOException {
+        ModelDisk copy = createBlockSnapshot();
+        copy.votes.markAsCopy();
+        return copy;
+    }
+
+    ModelDisk createBlockSnapshot() {
         ModelDisk copy = new ModelDisk(name);
         copy.log.addAll(log.subList(1, durableIndex + 1));
         copy.durableIndex = durableIndex;
@@ -73,8 +81,8 @@ final class ModelDisk implements RecoveryStorage {
         copy.stateEntry = stateEntry;
         copy.storedIndex = storedIndex;
         copy.hasCluster = hasCluster;
+        copy.generations = generations;
         copy.openVotes(savedVote);
-        copy.votes.markAsCopy();
         return copy;
     }
 

@@ -74,7 +74,7 @@ final class ModelRaft implements MemberChanges.Leader {
         Position lastEntry = syncLog();
         Set<String> voters = new HashSet<>(Set.of(node.name));
         for (String peer : disk.getLastEntry().getAllMembers()) {
-            if (peer.equals(node.name)) continue;
+            if (peer.equals(node.name) || !node.recovery.canExchangeVotesWith(peer)) continue;
             callPeer(peer, raft -> raft.grantVote(node.name, term, lastEntry, isPreVote), isGranted -> {
                 if (isGranted) voters.add(peer);
                 if (ownTerm != disk.votes.getTerm()
@@ -94,7 +94,7 @@ final class ModelRaft implements MemberChanges.Leader {
     }
 
     private boolean grantVote(String candidate, long term, Position lastEntry, boolean isPreVote) throws IOException {
-        if (!node.recovery.canVoteFor(lastEntry)) return false;
+        if (!node.recovery.canExchangeVotesWith(candidate) || !node.recovery.canVoteFor(lastEntry)) return false;
         if (!isPreVote) observeTerm(term);
         if (term < disk.votes.getTerm() || Positions.isBefore(lastEntry, syncLog())) return false;
         if (isPreVote) return !isLeader() && silentTicks >= MIN_ELECTION_TIMEOUT_TICKS;

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.Message;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.status.PeerLinks;
@@ -24,7 +26,8 @@ import org.junit.jupiter.api.Test;
 final class RecoveryRaceTest implements PeerLinks {
     private final Map<String, Consumer<Message>> callbacksByPeer = new HashMap<>();
     private final ModelDisk disk = new ModelDisk("a");
-    private final StatusPoller poller = new StatusPoller(this, "", () -> {});
+    private final Generations generations = new Generations(disk.generations, (record, onSaved) -> onSaved.run());
+    private final StatusPoller poller = new StatusPoller(this, "", generations::getSavedPair, () -> {});
     private Recovery recovery = createRecovery();
     private List<String> members = List.of("a", "b", "c");
     private boolean isAdmitted;
@@ -48,12 +51,39 @@ final class RecoveryRaceTest implements PeerLinks {
     }
 
     @Test
-    void votesForALogOfALaterTermOnlyAfterAPeersStatus() throws IOException {
+    void exchangesVotesWithAPeerOnlyAfterItsStatus() throws IOException {
         startWithoutPeers(3);
-        assertTrue(recovery.canVoteFor(Positions.of(3, 10)));
-        assertFalse(recovery.canVoteFor(Positions.of(4, 10)));
+        assertFalse(recovery.canExchangeVotesWith("b"));
+
         answerPoll(createStatus(10), "b");
-        assertTrue(recovery.canVoteFor(Positions.of(4, 10)));
+        assertTrue(recovery.canExchangeVotesWith("b") && recovery.canVoteFor(Positions.of(4, 10)));
+        assertFalse(recovery.canExchangeVotesWith("c"));
+    }
+
+    @Test
+    void votesForAPeerToWhichItCannotConnect() throws IOException {
+        startWithoutPeers(3);
+
+        recovery.evaluateRequest("b", StatusRequest.getDefaultInstance());
+
+        assertTrue(recovery.canExchangeVotesWith("b") && recovery.canVoteFor(Positions.of(4, 10)));
+    }
+
+    @Test
+    void waitsAfterARecoveryUntilEveryMemberHasSavedItsGeneration() throws IOException {
+        GroupStatus.Builder status =
+                createStatus(10).setRecoveryTerm(3).setGenerations(GenerationPair.getDefaultInstance());
+        for (int tick = 0; tick < 100; tick++) {
+            recovery.onTick(/* hasCluster= */ true);
+            answerPoll(status, "b", "c");
+        }
+        status.getGenerationsBuilder()
+                .setWitnessed(generations.getSavedPair("b").getOwn());
+        answerPoll(status, "b");
+        assertFalse(isAdmitted);
+
+        answerPoll(status, "c");
+        assertTrue(isAdmitted);
     }
 
     @Test
@@ -147,7 +177,8 @@ final class RecoveryRaceTest implements PeerLinks {
     }
 
     private Recovery createRecovery() {
-        return new Recovery(0, "a", disk, poller, () -> 0, () -> isAdmitted = true);
+        return new Recovery(
+                0, "a", /* isSingleReplica= */ false, disk, generations, poller, () -> 0, () -> isAdmitted = true);
     }
 
     private GroupStatus.Builder createStatus(long lastIndex) {

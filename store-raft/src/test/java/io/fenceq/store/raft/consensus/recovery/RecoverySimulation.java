@@ -3,11 +3,14 @@ package io.fenceq.store.raft.consensus.recovery;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.ConsensusProto.ClusterIdentity;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.store.raft.consensus.catchup.LagMonitor;
 import io.fenceq.store.raft.consensus.common.ErrorResponses;
@@ -43,6 +46,9 @@ final class RecoverySimulation {
     final Random random;
     final List<String> names;
     final Map<String, ModelDisk> disksByName = new TreeMap<>();
+    /** Each may stop its node once. */
+    final Set<ModelDisk> outdatedDisks = new HashSet<>();
+
     final Map<String, Node> nodesByName = new TreeMap<>();
 
     /** Each element is a sender's name followed by a receiver's. */
@@ -116,7 +122,8 @@ final class RecoverySimulation {
         MemberChanges memberChanges;
 
         private final long incarnation = random.nextLong();
-        private final StatusPoller poller = new StatusPoller(this, "", this::evaluateStatuses);
+        private final Generations generations;
+        private final StatusPoller poller;
         private final LagMonitor lagMonitor = new LagMonitor();
         private final Map<String, PeerProgress> progressByPeer = new HashMap<>();
 
@@ -125,11 +132,28 @@ final class RecoverySimulation {
             disk = disksByName.get(name);
             assertDoesNotThrow(disk::openFiles);
             names.forEach(peer -> progressByPeer.put(peer, new PeerProgress()));
-            recovery = new Recovery(0, name, disk, poller, RecoverySimulation.this::getWallClockMillis, () -> {
-                raft = new ModelRaft(RecoverySimulation.this, this);
-                memberChanges = new MemberChanges(0, name, raft, this, poller);
-            });
+            generations = new Generations(disk.generations, this::saveGenerations);
+            poller = new StatusPoller(this, "", generations::getSavedPair, this::evaluateStatuses);
+            recovery = new Recovery(
+                    0,
+                    name,
+                    /* isSingleReplica= */ false,
+                    disk,
+                    generations,
+                    poller,
+                    RecoverySimulation.this::getWallClockMillis,
+                    () -> {
+                        raft = new ModelRaft(RecoverySimulation.this, this);
+                        memberChanges = new MemberChanges(0, name, raft, this, poller);
+                    });
             runLater(random.nextInt(Ticks.TICK_MILLIS), this::onTick);
+        }
+
+        private void saveGenerations(GenerationRecord record, Runnable onSaved) {
+            runLater(random.nextInt(100), () -> {
+                disk.generations = record;
+                onSaved.run();
+            });
         }
 
         boolean isLeader() {
@@ -152,7 +176,17 @@ final class RecoverySimulation {
 
         private void evaluateStatuses() {
             disk.hasCluster |= poller.getResponses().values().stream().anyMatch(StatusResponse::hasCluster);
-            if (disk.hasCluster) assertDoesNotThrow(recovery::evaluateStatuses, "false alarm of " + name);
+            runRecoveryStep(recovery::evaluateStatuses);
+        }
+
+        private void runRecoveryStep(IoAction evaluation) {
+            try {
+                if (disk.hasCluster) evaluation.run();
+            } catch (IOException e) {
+                if (!outdatedDisks.remove(disk)) fail("false alarm of " + name, e);
+                crashNode(name);
+                startNode(name);
+            }
         }
 
         private void onTick() throws IOException {
@@ -205,7 +239,10 @@ final class RecoverySimulation {
             exchangeMessages(
                     peerName,
                     receiver -> {
+                        receiver.runRecoveryStep(
+                                () -> receiver.recovery.evaluateRequest(name, (StatusRequest) request));
                         GroupStatus.Builder status = receiver.createStatus()
+                                .setGenerations(receiver.generations.getSavedPair(name))
                                 .setWitnessedProgress(
                                         receiver.progressByPeer.get(name).getEarlierProgress());
                         StatusResponse.Builder response =

@@ -66,15 +66,6 @@ final class RecoverySimulationTest {
         runSeeds(List.of("a", "b", "c", "d", "e").subList(0, nodeCount), this::shortenLogsAmongFaults);
     }
 
-    /** Only the removed leader has the last entry of the change, and a suspect replica takes that entry as its floor. */
-    @Test
-    void electsALeaderAfterADiskIsLostWhileTheLeaderRemovesItself() {
-        simulation = new RecoverySimulation(465, List.of("a", "b", "c", "d", "e"));
-        random = simulation.random;
-        assertDoesNotThrow(this::assertRecovers);
-        assertDoesNotThrow(this::shortenLogsAmongFaults);
-    }
-
     @Test
     void electsALeaderIfOnlyTheRemovedLeaderHasTheFinalConfiguration() {
         runSeeds(List.of("a", "b", "c", "d"), () -> {
@@ -96,6 +87,7 @@ final class RecoverySimulationTest {
             replaceDisk(emptied, new ModelDisk(emptied));
             simulation.clock.runFor(1_000);
             simulation.crashNode(removed.name);
+            simulation.clock.runFor(1_000); // Its last messages must not arrive after the links are restored.
             assertRecovers();
         });
     }
@@ -234,6 +226,57 @@ final class RecoverySimulationTest {
                     (name, node) -> assertEquals(name.equals(survivor), node.recovery.recoverMajority(true) == null));
             assertRecovers();
         });
+    }
+
+    /** Replica c stops at a random instant of the replacement, and a and b may then commit without it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losesNothingWhenAReplacedDiskReturns(boolean isMajorityLost) {
+        runSeeds(THREE_NAMES, () -> {
+            THREE_NAMES.forEach(simulation::crashNode);
+            ModelDisk lostDisk = simulation.disksByName.get("b");
+            replaceDisk("b", isMajorityLost ? lostDisk.createCopy() : new ModelDisk("b"));
+            if (isMajorityLost) replaceDisk("a", simulation.disksByName.get("a").createCopy());
+            THREE_NAMES.forEach(simulation::startNode);
+            if (isMajorityLost) {
+                simulation.clock.runFor(5_000);
+                for (String name : List.of("a", "b"))
+                    assertNotNull(simulation.nodesByName.get(name).recovery.recoverMajority(true));
+            }
+            simulation.clock.runFor(random.nextInt(1_500));
+
+            assertExposesOutdatedDisk(lostDisk);
+        });
+    }
+
+    @Test
+    void losesNothingAfterABlockLevelRollbackToBeforeAnotherReplicaStopped() {
+        runSeeds(THREE_NAMES, () -> {
+            ModelDisk snapshot = simulation.disksByName.get("b").createBlockSnapshot();
+            simulation.clock.runFor(5_000);
+
+            assertExposesOutdatedDisk(snapshot);
+        });
+    }
+
+    /** Commits without c, and then runs c and {@code outdatedDisk} of b without a, with restarts. */
+    private void assertExposesOutdatedDisk(ModelDisk outdatedDisk) throws IOException {
+        simulation.crashNode("c");
+        simulation.clock.runFor(5_000);
+        simulation.crashNode("a");
+        replaceDisk("b", outdatedDisk);
+        simulation.outdatedDisks.add(outdatedDisk);
+        for (int count = 0; count < 10; count++) {
+            String name = random.nextBoolean() ? "b" : "c";
+            simulation.crashNode(name);
+            simulation.startNode(name);
+            simulation.clock.runFor(random.nextInt(random.nextBoolean() ? 150 : 3_000));
+        }
+        // An interrupted recovery needs the command again.
+        simulation.startNode("a");
+        simulation.clock.runFor(5_000);
+        simulation.nodesByName.values().forEach(node -> node.recovery.recoverMajority(true));
+        assertRecovers();
     }
 
     private void runSeeds(List<String> names, IoAction scenario) {

@@ -162,6 +162,19 @@ final class GroupStorageTest {
         assertEquals(Positions.of(2, 2), readStatus().getCommittedEntry());
     }
 
+    /** The process stops after the restore of a checkpoint of 0.4.0, and before the replacement of its own log. */
+    @Test
+    void derivesNoCommittedEntryFromACheckpointWithoutATerm() throws IOException {
+        createIntactStorage();
+        try (GroupStorage storage = openStorage()) {
+            storage.saveCheckpointIndex(Long.MAX_VALUE);
+        }
+        statePosition = new StatePosition(Positions.of(0, 1), 0);
+
+        for (int startCount = 0; startCount < 2; startCount++)
+            assertEquals(Positions.ZERO, readStatus().getCommittedEntry());
+    }
+
     @Test
     void refusesAMarkerOfAnUnknownVersion() throws IOException {
         createIntactStorage();

@@ -8,7 +8,7 @@ Found by an independent tester (a model). After `store recover` and a stop of al
 whatever its own condition. An admitted replica saves that it is suspect and exits. A lost disk with a damaged log names no members, so the decision to discard its state now uses the surveyed ones.
 
 The first fix repeated the check of the term at each peer's first answer. It missed a peer that had stopped before saving the term, and a restart after a Raft message had raised the replica's own term.
-It also refused a log of a later term until a peer had answered, which blocked elections while the replica could accept connections but open none. Status requests now carry the generations too.
+It could stop a surviving replica that had missed the election. It also refused a log of a later term until a peer had answered, which blocked elections while the replica could accept connections but open none. Status requests now carry the generations too.
 
 **Cost.** One more restart of that node. After a recovery, the admission of a suspect replica waits for the disks of all answering members.
 

@@ -188,8 +188,10 @@ public final class Recovery {
     /** Call it after each tick and each status, once the node belongs to a cluster. An exception must stop the replica. */
     public void evaluateStatuses() throws IOException {
         // A process that took part in a recovery had answers from its peers before it, and may learn the new term late.
-        boolean isFirstAnswerOfPeer =
-                !lastEntryByPeer.keySet().containsAll(poller.getStatuses().keySet());
+        // A peer that has saved a generation of this replica tells a lost disk from a surviving one without the term.
+        boolean isFirstAnswerOfPeer = poller.getStatuses().entrySet().stream()
+                .anyMatch(peer -> !lastEntryByPeer.containsKey(peer.getKey())
+                        && peer.getValue().getGenerations().getWitnessed() == 0);
         // A Raft message can raise the term before the first status arrives.
         long ownTerm = lastEntryByPeer.isEmpty() ? startTerm : getOwnTerm();
         recordPeerEntries();

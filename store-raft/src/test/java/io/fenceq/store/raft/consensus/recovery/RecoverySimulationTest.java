@@ -273,7 +273,7 @@ final class RecoverySimulationTest {
             simulation.clock.runFor(random.nextInt(random.nextBoolean() ? 150 : 3_000));
         }
         // An interrupted recovery needs the command again.
-        simulation.startNode("a");
+        THREE_NAMES.forEach(simulation::startNode);
         simulation.clock.runFor(5_000);
         simulation.nodesByName.values().forEach(node -> node.recovery.recoverMajority(true));
         assertRecovers();

@@ -17,9 +17,14 @@ public interface StoreExporter extends AutoCloseable {
 
     int getShardCount();
 
+    /** Returns the Unix time after which confirmed commits may be missing, if the store cannot prove that it is current. */
+    default long getEndOfHistoryMillis() {
+        return Long.MAX_VALUE;
+    }
+
     /**
      * Passes on the unexpired rows of one state of {@code shard}, each once, and returns the lease of that state. It
-     * includes every commit that was confirmed before this exporter was created.
+     * includes every commit that was confirmed before this exporter was created, and before {@link #getEndOfHistoryMillis}.
      */
     LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException;
 

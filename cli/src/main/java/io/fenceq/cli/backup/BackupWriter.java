@@ -64,8 +64,9 @@ public final class BackupWriter {
             throws IOException, InterruptedException {
         output.writeLong(MAGIC);
         output.writeInt(FORMAT_VERSION);
-        output.writeLong(System.currentTimeMillis());
+        long startMillis = System.currentTimeMillis();
         try (StoreExporter exporter = store.openExporter()) {
+            output.writeLong(Math.min(startMillis, exporter.getEndOfHistoryMillis()));
             output.writeInt(exporter.getShardCount());
             for (int shard = 0; shard < exporter.getShardCount(); shard++) writeShard(exporter, shard, output);
         }

@@ -61,7 +61,7 @@ final class DataLossDetector implements AutoCloseable {
             FROM pg_control_init()""";
 
     /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
-    private static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
+    static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
 
     /** A promoted synchronous standby with a restore_command can get this verdict too. Every other verdict is permanent. */
     private static final String IS_REFUTABLE =
@@ -154,8 +154,10 @@ final class DataLossDetector implements AutoCloseable {
         session.executeQuery(UPDATE_IDENTITY, row -> {});
         List<Witness.Commit> commits = new ArrayList<>(List.of(witness.getLastCommit()));
         if (files != null) commits.addAll(files.readCommits(true));
-        if (!Witness.findMissingCommits(session, commits).isEmpty())
+        if (!Witness.findMissingCommits(session, commits).isEmpty()) {
+            ServerStart.recordLossTime(session);
             session.executeQuery(RECORD_LOSS, row -> {}, "it lacks commits that a broker has seen");
+        }
         throwOnLoss(session, READ_LOSS_REASON + " AND NOT " + IS_REFUTABLE);
         if (files != null && !hasCommitted()) commits.addAll(checkCommitsOfOtherLocations(session, files));
 

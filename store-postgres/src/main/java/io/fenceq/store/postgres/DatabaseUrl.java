@@ -149,6 +149,13 @@ public final class DatabaseUrl {
                 .orElse(failures.get(0));
     }
 
+    /** Returns one URL per host. */
+    List<DatabaseUrl> splitByHost() {
+        return hostLocations.stream()
+                .map(hostLocation -> new DatabaseUrl(hostLocation, parameters))
+                .toList();
+    }
+
     /** Returns the URL without its parameters. */
     @Override
     public String toString() {

@@ -13,15 +13,25 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import java.util.NavigableMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Exports each shard in one read-only transaction: its row tables, overlaid with its logged commits. */
 public final class PostgresExporter implements StoreExporter {
     /** A row can be as large as a task. */
     private static final int FETCH_ROW_COUNT = 128;
 
+    private static final String READ_START_MICROS =
+            "SELECT (1e6 * extract(epoch FROM pg_postmaster_start_time()))::bigint";
+    private static final String COUNT_POSSIBLE_LOSSES = """
+            SELECT count(*) FROM fenceq.timeline, fenceq.verified_start
+            WHERE loss_reason IS NOT NULL OR started_at <> pg_postmaster_start_time()""";
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresExporter.class);
+
     private final DatabaseUrl url;
     private final Connection connection;
     private final StoreLayout layout;
+    private final long endOfHistoryMillis;
     private final Mutations.Builder chunk = new Mutations.Builder();
 
     public PostgresExporter(DatabaseUrl url) throws IOException {
@@ -35,6 +45,8 @@ public final class PostgresExporter implements StoreExporter {
             // The consumer writes to a disk within each transaction, which blocks no broker.
             statement.execute("SET idle_in_transaction_session_timeout = '10min'");
             layout = Schema.checkDatabase(connection);
+            checkIsOnlyPrimary(url, Schema.queryLong(statement, READ_START_MICROS));
+            endOfHistoryMillis = readEndOfHistoryMillis(statement);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             connection.setReadOnly(true);
             connection.setAutoCommit(false);
@@ -47,6 +59,11 @@ public final class PostgresExporter implements StoreExporter {
     @Override
     public int getShardCount() {
         return layout.getShardCount();
+    }
+
+    @Override
+    public long getEndOfHistoryMillis() {
+        return endOfHistoryMillis;
     }
 
     @Override
@@ -84,6 +101,30 @@ public final class PostgresExporter implements StoreExporter {
         } catch (SQLException e) {
             throw PostgresStore.describeFailure(url, e);
         }
+    }
+
+    /** Two hosts can be addresses of one server, which {@code startMicros} identifies. */
+    private static void checkIsOnlyPrimary(DatabaseUrl url, long startMicros) throws SQLException {
+        for (DatabaseUrl hostUrl : url.splitByHost()) {
+            try (Connection other = Session.openConfiguredConnection(hostUrl);
+                    Statement statement = other.createStatement()) {
+                if (Schema.queryLong(statement, READ_START_MICROS) == startMicros) continue;
+            } catch (SQLException standbyOrUnreachable) {
+                continue;
+            }
+            throw Schema.createRefusal(
+                    "two of its servers are primaries; stop the former primary, or list only the current one");
+        }
+    }
+
+    private static long readEndOfHistoryMillis(Statement statement) throws SQLException {
+        // Only brokers of 0.4.0 have used this database.
+        if (!Schema.hasTable(statement, "verified_start")) return Long.MAX_VALUE;
+        if (Schema.queryLong(statement, COUNT_POSSIBLE_LOSSES) > 0) {
+            LOG.warn(
+                    "Brokers have refused this database, or have not checked it since the server's start. It may have lost writes that were confirmed after the backup's time.");
+        }
+        return ServerStart.readEndOfHistoryMillis(statement);
     }
 
     private void addRow(byte[] key, byte[] value, long expiresAtMillis, ChunkConsumer consumer)

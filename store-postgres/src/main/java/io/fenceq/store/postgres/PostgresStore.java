@@ -127,6 +127,7 @@ public final class PostgresStore implements Store {
             throws IOException, InterruptedException {
         String loggedFailure = null;
         Database database = null;
+        int untriedHostCount = url.splitByHost().size();
         while (true) {
             try {
                 if (database == null) database = initializeDatabase(url, stateDirectory, initializer);
@@ -135,7 +136,10 @@ public final class PostgresStore implements Store {
                 return database;
             } catch (SQLException e) {
                 String state = String.valueOf(e.getSQLState());
-                if (PERMANENT_STATES.stream().anyMatch(state::startsWith)) throw describeFailure(url, e);
+                // The refused server may be a former primary.
+                boolean triesNextHost = Schema.isRefusal(e) && --untriedHostCount > 0;
+                if (!triesNextHost && PERMANENT_STATES.stream().anyMatch(state::startsWith))
+                    throw describeFailure(url, e);
                 if (!Objects.equals(loggedFailure, e.getMessage())) LOG.warn("Waiting for {}: {}", url, e.getMessage());
                 loggedFailure = e.getMessage();
             }

@@ -131,7 +131,7 @@ final class Schema {
         return queryLong(statement, "SELECT coalesce(max(version), 0) FROM fenceq.migrations");
     }
 
-    private static boolean hasTable(Statement statement, String name) throws SQLException {
+    static boolean hasTable(Statement statement, String name) throws SQLException {
         return queryLong(
                         statement,
                         "SELECT count(*) FROM pg_tables WHERE schemaname = 'fenceq' AND tablename = '" + name + "'")

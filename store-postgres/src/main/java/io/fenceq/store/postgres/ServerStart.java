@@ -20,6 +20,21 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
     /** A client was writing if its last commit is this close to the database's last. */
     static final Duration LIVENESS_WINDOW = Duration.ofSeconds(5);
 
+    /** Every commit that was confirmed before this time precedes a stored one in the WAL. */
+    private static final String LAST_COMMIT_TIME =
+            "coalesce((SELECT max(committed_at) FROM fenceq.witnesses), (SELECT verified_at FROM fenceq.verified_start))";
+
+    /** Once a start is verified, the last commit can follow the lost ones. */
+    private static final String RECORD_LOSS_TIME = """
+            UPDATE fenceq.verified_start SET lost_after = preceding_commit_at
+            WHERE lost_after IS NULL AND started_at = pg_postmaster_start_time()""" + DataLossDetector.COMMIT_LOCALLY;
+
+    /** Brokers of 0.4.0 record only the times of their heartbeats. */
+    private static final String READ_END_OF_HISTORY = """
+            SELECT floor(1000 * extract(epoch FROM coalesce(lost_after,
+              greatest(%s, (SELECT to_timestamp(max(heartbeat_at_micros) / 1e6) FROM fenceq.members)))))
+            FROM fenceq.verified_start""".formatted(LAST_COMMIT_TIME);
+
     /** Commits locally, because a promoted server may have no standby yet. */
     private static final String LOCK_IF_UNVERIFIED = """
             SELECT pg_postmaster_start_time(), set_config('synchronous_commit', 'local', true)
@@ -39,23 +54,24 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
      */
     private static final String RAISE_EPOCHS = """
             WITH raised AS MATERIALIZED (
-              SELECT greatest(max(epoch) + 1, least(?, max(epoch) + 1000 * extract(epoch FROM clock_timestamp() - coalesce(
-                (SELECT max(committed_at) FROM fenceq.witnesses), (SELECT verified_at FROM fenceq.verified_start))))) AS epoch
+              SELECT greatest(max(epoch) + 1, least(?, max(epoch) + 1000 * extract(epoch FROM clock_timestamp() - %s))) AS epoch
               FROM fenceq.leases
             )
             UPDATE fenceq.leases
             SET epoch = raised.epoch, tenure_epoch = CASE WHEN tenure_epoch > 0 THEN raised.epoch ELSE 0 END, owner = 0
-            FROM raised RETURNING shard""";
+            FROM raised RETURNING shard""".formatted(LAST_COMMIT_TIME);
 
     private static final String RECORD_VERIFICATION = """
             WITH cleared AS (UPDATE fenceq.witnesses SET committed_at = NULL WHERE committed_at IS NOT NULL)
-            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = clock_timestamp()
-            RETURNING started_at""";
+            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = clock_timestamp(),
+              preceding_commit_at = %s
+            RETURNING started_at""".formatted(LAST_COMMIT_TIME);
 
     /** No migration, for the reason given at {@link DataLossDetector#createTable}. */
     static void createTable(Statement statement) throws SQLException {
         statement.execute("CREATE TABLE fenceq.verified_start AS"
-                + " SELECT pg_postmaster_start_time() AS started_at, clock_timestamp() AS verified_at");
+                + " SELECT pg_postmaster_start_time() AS started_at, clock_timestamp() AS verified_at,"
+                + " clock_timestamp() AS preceding_commit_at, NULL::timestamptz AS lost_after");
         statement.execute("ALTER TABLE fenceq.verified_start REPLICA IDENTITY FULL");
     }
 
@@ -72,6 +88,16 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
         session.executeQuery(
                 COUNT_WITNESSES, row -> starts.add(new ServerStart(startTimes.get(0), row.getInt(1), row.getInt(2))));
         return starts.get(0);
+    }
+
+    /** Call when a commit is found missing. */
+    static void recordLossTime(Session session) throws SQLException {
+        session.executeQuery(RECORD_LOSS_TIME, row -> {});
+    }
+
+    /** Returns the Unix time, by the server's clock, up to which the database has all confirmed commits. */
+    static long readEndOfHistoryMillis(Statement statement) throws SQLException {
+        return Schema.queryLong(statement, READ_END_OF_HISTORY);
     }
 
     /** Ends every tenure, and moves all further task IDs above those that lost commits can have used. */

@@ -15,6 +15,7 @@ import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.RequiresPostgres;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -163,6 +164,44 @@ class WitnessTest {
 
         assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 1);
         assertTakesOverAndCommits(clients.connectClient(url, file), 2);
+    }
+
+    @Test
+    void exportsTimeOfLastCommitBeforeLoss() throws Exception {
+        long startMillis = System.currentTimeMillis();
+        store.write(createCommit(1, "kept"));
+        long endMillis = System.currentTimeMillis();
+        copyFiles();
+        store.write(createCommit(2, "lost"));
+        store.close();
+        replaceServerWithCopy();
+        long exportMillis = readEndOfHistoryMillis();
+        assertTrue(
+                startMillis <= exportMillis && exportMillis <= endMillis,
+                "exportMillis=" + exportMillis + ", endMillis=" + endMillis);
+
+        assertTakesOverAndCommits(clients.connectClient(url, null), 2);
+        clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
+
+        assertEquals(exportMillis, readEndOfHistoryMillis());
+    }
+
+    @Test
+    void usesNoOutdatedPrimaryThatPrecedesCurrentOneInUrl() throws Exception {
+        copyFiles();
+        store.write(createCommit(1, "confirmed"));
+        copy.restart();
+
+        String message =
+                assertThrows(IOException.class, this::readEndOfHistoryMillis).getMessage();
+        assertTrue(message.contains("two of its servers are primaries"), message);
+        assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 2);
+    }
+
+    private long readEndOfHistoryMillis() throws IOException {
+        try (var exporter = new PostgresExporter(DatabaseUrl.parse(url))) {
+            return exporter.getEndOfHistoryMillis();
+        }
     }
 
     private void copyFiles() throws Exception {

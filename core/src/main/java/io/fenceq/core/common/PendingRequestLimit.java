@@ -18,6 +18,11 @@ public final class PendingRequestLimit {
     private final Response refusal;
     private final int maxEnqueues;
     private final long maxEnqueueBytes;
+
+    /** Requests with a receipt are counted apart from polls and queries, and one per lease fits. */
+    private final int maxReceiptCount;
+
+    private int receiptCount;
     private int enqueueCount;
     private long enqueueBytes;
     private int otherCount;
@@ -31,12 +36,15 @@ public final class PendingRequestLimit {
                         + ", maxEnqueueBytes=" + maxEnqueueBytes);
         this.maxEnqueues = Math.max(1, maxEnqueues);
         this.maxEnqueueBytes = maxEnqueueBytes;
+        maxReceiptCount = Math.max(OTHER_REQUEST_FACTOR * this.maxEnqueues, context.options.maxLeases());
     }
 
     /** Returns whether {@code request} fits. One enqueue of any valid size always does. */
     public boolean hasCapacity(Request request) {
         return Enqueues.countTasks(request) == 0
-                ? otherCount < OTHER_REQUEST_FACTOR * maxEnqueues
+                ? (hasReceipt(request)
+                                ? receiptCount < maxReceiptCount
+                                : otherCount < OTHER_REQUEST_FACTOR * maxEnqueues)
                         && (otherBytes <= OTHER_REQUEST_FACTOR * maxEnqueueBytes
                                 || HeapSizes.estimateRequest(request) <= SMALL_REQUEST_BYTES)
                 : enqueueCount < maxEnqueues
@@ -57,10 +65,18 @@ public final class PendingRequestLimit {
         return refusal;
     }
 
+    private static boolean hasReceipt(Request request) {
+        return request.hasCompleteTask()
+                || request.hasFailTask()
+                || request.hasReleaseTask()
+                || request.hasExtendLease();
+    }
+
     private void update(Request request, int sign) {
         int taskCount = Enqueues.countTasks(request);
         if (taskCount == 0) {
-            otherCount += sign;
+            if (hasReceipt(request)) receiptCount += sign;
+            else otherCount += sign;
             otherBytes += sign * HeapSizes.estimateRequest(request);
         } else {
             enqueueCount += sign * taskCount;

@@ -11,6 +11,6 @@ streams, at a limit of about 12,000 streams.
 
 **Rejected.** Pausing authenticated connections as `ReadThrottle` does: each still gets one read, which can start hundreds of calls.
 
-**Cost.** At the limit, a new stream is refused for one more event loop iteration. Such a burst still delays other calls for as long as it lasts.
+**Cost.** At the limit, a new stream is refused for one more event loop iteration. [A later fix](stream-flood-delays-calls.md) limits the delay of other calls.
 
 **Tests.** `Http2HandlerTest.dropsStreamsOfAbortedConnectionBeforeAnyQueuedTask` and `FlowControlTest.countsCancelledStreamsUntilTheGatewayDropsThem`.

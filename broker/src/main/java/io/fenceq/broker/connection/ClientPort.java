@@ -124,9 +124,13 @@ public final class ClientPort {
         if (tls != null)
             channel.pipeline().addLast(tls.getContext().newHandler(channel.alloc()), new EmptyFlushFilter());
         var connection = new ClientConnection(channel, tls != null, inputBudget, connectionBudgets);
-        channel.pipeline().addLast(new ProtocolDetector(connection, service), FailureHandler.INSTANCE);
         var schedule =
                 schedulesByEventLoop.computeIfAbsent(channel.eventLoop(), eventLoop -> new ReadThrottle.Schedule());
-        channel.pipeline().addFirst(new InputMeter(connection), new ReadThrottle(connection, schedule));
+        channel.pipeline()
+                .addLast(
+                        new ReadThrottle(connection, schedule),
+                        new ProtocolDetector(connection, service),
+                        FailureHandler.INSTANCE);
+        channel.pipeline().addFirst(new InputMeter(connection));
     }
 }

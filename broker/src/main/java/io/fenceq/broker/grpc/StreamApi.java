@@ -32,6 +32,7 @@ public final class StreamApi {
     }
 
     public void serveStream(Exchange exchange) {
+        exchange.connection.countStream();
         long maxStreamCount = outputBudget.getLimitBytes() / STREAM_BYTES;
         if (retainedStreamCount.get() >= maxStreamCount) {
             throw new ApiException(Problems.create(

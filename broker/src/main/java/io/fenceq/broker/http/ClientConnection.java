@@ -33,7 +33,7 @@ public final class ClientConnection {
 
     private final Map<CallerClass, ConnectionBudget.Account> accounts = new EnumMap<>(CallerClass.class);
     private final long connectedNanos;
-    private long callCount;
+    private long throttledCallCount;
     private int openExchangeCount;
     private long exchangeBytes;
 
@@ -60,13 +60,17 @@ public final class ClientConnection {
         channel.closeFuture().addListener(closed -> releaseAll());
     }
 
-    /** Returns the number of exchanges that have started. */
-    public long getCallCount() {
-        return callCount;
+    /** Returns the number of streams that were requested, plus that of the calls up to the first authenticated one. */
+    public long getThrottledCallCount() {
+        return throttledCallCount;
+    }
+
+    public void countStream() {
+        throttledCallCount++;
     }
 
     /** Returns whether any exchange has been authenticated. */
-    public boolean isAuthenticated() {
+    private boolean isAuthenticated() {
         return overheadClass == CallerClass.AUTHENTICATED;
     }
 
@@ -89,7 +93,7 @@ public final class ClientConnection {
         if (isAuthenticated()) undecodedBytes = 0;
     }
 
-    /** Counts decoded requests that wait for an earlier response. A negative {@code delta} releases bytes. */
+    /** Counts requests that wait for an earlier response, or for the connection's turn. A negative {@code delta} releases bytes. */
     public void addPipelinedBytes(long delta) {
         pipelinedBytes += delta;
         chargeOverhead();
@@ -126,7 +130,7 @@ public final class ClientConnection {
 
     void addExchange(Exchange exchange) {
         exchanges.add(exchange);
-        callCount++;
+        if (!isAuthenticated()) throttledCallCount++;
         openExchangeCount++;
     }
 

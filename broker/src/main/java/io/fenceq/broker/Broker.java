@@ -182,7 +182,11 @@ public final class Broker implements AutoCloseable {
                 BrokerOptions.getDefaults().scaleLimits(1.0 / ownerLoops.size()),
                 ownerLoops.stream().map(OwnerLoop::createEnvironment).toList());
         coreLoop.setRole(core);
-        health.startMonitoring(core, self, clusterId);
+        List<EventLoop> requestLoops = Stream.<RoleLoop<?>>concat(
+                        ownerLoops.stream().map(loop -> loop.roleLoop), gatewayLoops.stream())
+                .map(RoleLoop::getEventLoop)
+                .toList();
+        health.startMonitoring(core, self, clusterId, requestLoops);
         Streams.forEachPair(
                 furtherOwnerLoops.stream(),
                 core.getOwners().stream().skip(1),

@@ -39,7 +39,7 @@ final class BrokerHealth implements AutoCloseable {
     }
 
     /** Core thread only. */
-    void startMonitoring(BrokerCore core, Member self, long clusterId) {
+    void startMonitoring(BrokerCore core, Member self, long clusterId, List<EventLoop> requestLoops) {
         core.addSnapshotListener(snapshot -> {
             members = snapshot.view().members();
             isPeerWaiting = snapshot.placement().hasSlowCandidate();
@@ -60,6 +60,11 @@ final class BrokerHealth implements AutoCloseable {
             @Override
             public EventLoop getWorkLoop() {
                 return coreLoop.getEventLoop();
+            }
+
+            @Override
+            public List<EventLoop> listRequestLoops() {
+                return requestLoops;
             }
 
             @Override

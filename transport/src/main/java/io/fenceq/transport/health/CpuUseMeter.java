@@ -1,17 +1,19 @@
 package io.fenceq.transport.health;
 
+import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the CPU time that the process and its work loop use between two samples. */
+/** Measures the CPU time that the process and its busiest loop use between two samples. */
 final class CpuUseMeter {
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-    private record Sample(
-            long nanos, long processCpuNanos, @Nullable EventLoop loop, long loopCpuNanos) {}
+    private record Sample(long nanos, long processCpuNanos, Map<EventLoop, Long> cpuNanosByLoop) {}
 
     private final SlownessDetector detector;
     private @Nullable Sample previous;
@@ -20,17 +22,23 @@ final class CpuUseMeter {
         this.detector = detector;
     }
 
-    void takeSample(@Nullable EventLoop workLoop) {
-        long loopCpuNanos = workLoop == null
-                ? 0
-                : ManagementFactory.getThreadMXBean().getThreadCpuTime(CpuWaitMeter.getThreadId(workLoop));
-        var sample = new Sample(System.nanoTime(), SYSTEM.getProcessCpuTime(), workLoop, loopCpuNanos);
+    void takeSample(List<EventLoop> loops) {
+        Map<EventLoop, Long> cpuNanosByLoop = Maps.toMap(
+                loops, loop -> ManagementFactory.getThreadMXBean().getThreadCpuTime(CpuWaitMeter.getThreadId(loop)));
+        var sample = new Sample(System.nanoTime(), SYSTEM.getProcessCpuTime(), cpuNanosByLoop);
         if (previous != null) {
             double elapsedNanos = (double) (sample.nanos() - previous.nanos());
             detector.recordCpuUse(
                     (double) (sample.processCpuNanos() - previous.processCpuNanos()) / elapsedNanos,
-                    workLoop == previous.loop() ? (double) (loopCpuNanos - previous.loopCpuNanos()) / elapsedNanos : 0);
+                    (double) computeMaxIncrease(previous.cpuNanosByLoop(), cpuNanosByLoop) / elapsedNanos);
         }
         previous = sample;
+    }
+
+    static <K> long computeMaxIncrease(Map<K, Long> previous, Map<K, Long> current) {
+        return current.entrySet().stream()
+                .mapToLong(entry -> entry.getValue() - previous.getOrDefault(entry.getKey(), entry.getValue()))
+                .max()
+                .orElse(0);
     }
 }

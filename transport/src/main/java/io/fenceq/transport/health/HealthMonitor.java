@@ -15,10 +15,12 @@ import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link SlownessDetector} on its own thread and connections. The public methods may be called on any thread. */
@@ -37,6 +39,11 @@ public final class HealthMonitor implements AutoCloseable {
         /** Returns the loop that serves requests, or null while that loop may block on I/O. */
         @Nullable
         EventLoop getWorkLoop();
+
+        /** Returns all loops that serve requests. The busiest one decides whether the process is saturated. */
+        default List<EventLoop> listRequestLoops() {
+            return Stream.ofNullable(getWorkLoop()).toList();
+        }
 
         /** Returns whether a slow process, probed or not, keeps its work because too many others are drained. */
         default boolean isPeerWaiting() {
@@ -113,7 +120,7 @@ public final class HealthMonitor implements AutoCloseable {
     }
 
     private void startPeriod(Subject subject) {
-        cpuUseMeter.takeSample(subject.getWorkLoop());
+        cpuUseMeter.takeSample(subject.listRequestLoops());
         clusterId = subject.getClusterId();
         addressesByPeerName = subject.getPeerAddresses();
         detector.setPeerNames(addressesByPeerName.keySet());

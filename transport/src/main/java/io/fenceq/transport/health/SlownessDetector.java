@@ -54,6 +54,8 @@ public final class SlownessDetector {
     /** A process is unproductive below this share of the CPU time of its least busy peer. */
     private static final double UNPRODUCTIVE_SHARE = 0.5;
 
+    private static final double MAX_EXPECTED_WAIT_FACTOR = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
 
     /** The connections to the peers. */
@@ -294,10 +296,20 @@ public final class SlownessDetector {
             // any peer that has them too shows a general fault.
             double peerValue =
                     peerValues.get(signal == Signal.PACKET_LOSS ? peerValues.size() - 1 : peerValues.size() / 2);
+            if (signal == Signal.CPU_STARVATION) peerValue *= computeExpectedWaitFactor();
             if (entry.getValue() - peerValue > fraction * (signal.computeLimit(peerValue) - peerValue))
                 return new Excess(signal, entry.getValue(), peerValue);
         }
         return null;
+    }
+
+    /** On equally contended CPUs, a fair scheduler makes the process with more work wait disproportionately longer. */
+    private double computeExpectedWaitFactor() {
+        double peerCores =
+                streamReports().mapToDouble(HealthReport::usedCores).max().orElse(0);
+        return reportedCores > peerCores
+                ? Math.min(MAX_EXPECTED_WAIT_FACTOR, Math.pow(reportedCores / peerCores, 2))
+                : 1;
     }
 
     /** A peer's wait for a CPU is part of the round trips to it. */

@@ -277,6 +277,22 @@ class SlownessDetectorTest {
         });
     }
 
+    /** A store leader uses more CPU time than its followers, which are too idle to count as saturated. */
+    @ParameterizedTest
+    @CsvSource({"0.3, 0", "0.1, 1"})
+    void drainsForWaitsOnContendedCpusOnlyIfItsOwnLoadDoesNotExplainThem(double usedCores, int expectedDrainCount) {
+        runSeeds(3, cluster -> {
+            for (Machine machine : cluster.machines) {
+                machine.cpuWaitMillis = 4;
+                machine.usedCores = 0.1;
+            }
+            cluster.machines.get(0).cpuWaitMillis = 25;
+            cluster.machines.get(0).usedCores = usedCores;
+            cluster.runSeconds(30);
+            assertEquals(expectedDrainCount, cluster.countDrains());
+        });
+    }
+
     @Test
     void drainsSlowMachineOfIdleClusterWithJitter() {
         runSeeds(3, cluster -> {

@@ -32,6 +32,8 @@ final class RequestPipeline<O, R> {
     // A large request is a sign of a saturated or cold store, which its resending would burden further.
     private static final long LARGE_REQUEST_BYTES = 32 << 10;
     private static final long NANOS_PER_EXCESS_BYTE = 400;
+    // A small request can wait behind large ones, which its resending would repeat too.
+    private static final long MAX_COUNTED_QUEUED_BYTES = 256 << 10;
     private static final double RETRIES_PER_SUCCESS = 0.5;
     private static final double MAX_RETRY_BUDGET = 16;
     private static final int MAX_BATCH_BYTES_PER_STALLED_BYTE = 4;
@@ -159,6 +161,10 @@ final class RequestPipeline<O, R> {
         return pacer.computeIntervalNanos(lastLatencyNanos, threadCount);
     }
 
+    long getRoundTripNanos() {
+        return pacer.getRoundTripNanos();
+    }
+
     void setIntervalNanos(long intervalNanos) {
         this.intervalNanos = intervalNanos;
     }
@@ -205,9 +211,12 @@ final class RequestPipeline<O, R> {
     }
 
     private void send(Request<O, R> request) {
+        long queuedBytes = 0;
+        for (Request<O, R> other : inFlight) queuedBytes += other.byteCount;
+        long pendingBytes = request.byteCount + Math.min(queuedBytes, MAX_COUNTED_QUEUED_BYTES);
         long baseNanos = Math.max(kind.minDeadlineNanos(), 2 * (long) medianNanos)
                 + request.byteCount * NANOS_PER_BYTE
-                + Math.max(0, request.byteCount - LARGE_REQUEST_BYTES) * NANOS_PER_EXCESS_BYTE;
+                + Math.max(0, pendingBytes - LARGE_REQUEST_BYTES) * NANOS_PER_EXCESS_BYTE;
         long backoffNanos = Math.min(baseNanos << Math.min(consecutiveOverdueCount, 8), MAX_BACKOFF_NANOS);
         request.number = sentCount++;
         request.sentNanos = context.getNanos();

@@ -1,0 +1,13 @@
+# Commits were resent while they only waited behind larger ones
+
+Found by a developer (a model). `LoadModel` never reset `acceptedCount`, so `AdmissionControlTest` compared 7 s of enqueues with 90% of 3 s of capacity.
+With the reset, callers without a retry limit got 89% on some seeds.
+
+**Cause.** A store request's deadline allowed for its own size, but not for the requests ahead of it. Whenever a window opened, as after a probe, the small
+request behind the burst became overdue, and its shards resent all unconfirmed commits: 8 to 34 times in 3 s.
+
+**Fix.** The deadline also counts up to 256 KiB of the requests in flight. On the same 40 seeds nothing is resent, and the worst one reaches 99%.
+
+**Cost.** With over 32 KiB in flight, a lost request that no later one overtakes is resent up to 105 ms later.
+
+**Test.** `AdmissionControlTest.keepsItsThroughputAndRecoversWhenCallersTimeOutAndRetryWithoutLimit`. `.ci/run` runs the whole class on 100 seeds, with unchanged limits.

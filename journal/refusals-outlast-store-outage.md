@@ -33,11 +33,5 @@ fallen, a flood is isolated only once the peak has decayed, by 2% a second. `ben
 
 ## Not solved
 
-`LoadModel` never resets `acceptedCount`, so the test of callers without a retry limit compares 7 s of enqueues with 90% of 3 s of capacity. With a reset, the
-case of 1.5 times the capacity reached 89.4% on 1 of 20 seeds, and passed on the others. Before this fix it passed on all 15 that were tried.
-
-All cases passed on seeds 1 to 45, and the two short cold starts on 1 to 100. CI runs those two on 100 seeds (`ColdStartSeedsTest`) and the others on one, because a
-seed takes 80 s of CPU.
-
 In one of three runs of the processes on the final code, only 113 of 3,000 tasks/s were confirmed in the 15 s after the stalls began, before any outage. The machine was
 oversubscribed, and the cause is unknown.

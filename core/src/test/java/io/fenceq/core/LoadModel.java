@@ -259,6 +259,9 @@ final class LoadModel implements Clock {
         boolean isFailing;
 
         ByteString payload = ByteString.copyFrom(new byte[256]);
+        /** Unlike the following counts, it is not reset for each period. */
+        int totalAcceptedCount;
+
         int acceptedCount;
         int refusedCount;
         int handOutCount;
@@ -325,6 +328,7 @@ final class LoadModel implements Clock {
         }
 
         private void resetMeasurements() {
+            acceptedCount = 0;
             refusedCount = 0;
             handOutCount = 0;
             dispatchNanos.clear();
@@ -338,13 +342,16 @@ final class LoadModel implements Clock {
                         .setQueue(name + random.nextInt(queueCount))
                         .setTaskKey("task-" + nextId++)
                         .setPayload(payload);
-                if (timeoutMillis > 0) enqueueUntilAccepted(request.build());
-                else enqueueTask(request.build());
+                if (timeoutMillis > 0) {
+                    startNanosByTaskKey.put(request.getEnqueueTask().getTaskKey(), nowNanos);
+                    enqueueUntilAccepted(request.build());
+                } else {
+                    enqueueTask(request.build());
+                }
             }
         }
 
         private void enqueueUntilAccepted(Request request) {
-            startNanosByTaskKey.putIfAbsent(request.getEnqueueTask().getTaskKey(), nowNanos);
             if (tryNanos > 0) storeBusyUntilNanos = Math.max(storeBusyUntilNanos, nowNanos) + tryNanos;
             var isEnded = new AtomicBoolean();
             gateway.submit(Principal.ANONYMOUS, request, response -> {
@@ -354,6 +361,7 @@ final class LoadModel implements Clock {
                     schedule(100 * MILLISECOND, () -> enqueueUntilAccepted(request));
                 } else {
                     acceptedCount++;
+                    totalAcceptedCount++;
                 }
             });
             if (isEnded.get()) return;

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
     private static final int FLOOD_TASK_COUNT = 5_000;
@@ -78,6 +80,63 @@ class OverloadTest {
         assertEquals(
                 producer.responses.stream().filter(Response::hasEnqueueTask).count() - 1,
                 getCounts("flooded").getReady());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void pausesTheInputOfARefusedProducerWhileTheGatewayLags(int batchSize) {
+        assertEquals(
+                List.of(64 << 10, 0, 64 << 10, Integer.MAX_VALUE),
+                recordInputWindows(batchSize, 200, ClientFrame.newBuilder()));
+    }
+
+    @Test
+    void keepsTheInputWindowWhileTheGatewayHasSpareCpu() {
+        assertEquals(List.of(), recordInputWindows(1, 0, ClientFrame.newBuilder()));
+    }
+
+    @Test
+    void keepsTheInputWindowOfAWorker() {
+        ClientFrame.Builder subscription = ClientFrame.newBuilder();
+        subscription.getSubscriptionBuilder().addQueues("other").setSessionId(1);
+        assertEquals(List.of(), recordInputWindows(1, 200, subscription));
+
+        ClientFrame.Builder completion = ClientFrame.newBuilder();
+        completion.addRequestsBuilder().getCompleteTaskBuilder();
+        assertEquals(List.of(), recordInputWindows(1, 200, completion));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delaysExcessUnaryRefusalsForHalfASecondUnlessACallerHasDisconnected(boolean hasDisconnected) {
+        broker.setSpaceLow(true);
+        submitEnqueues("flooded", 2 * FLOOD_TASK_COUNT);
+        Request.Builder request = Request.newBuilder();
+        request.getEnqueueTaskBuilder().setQueue("flooded").setTaskKey("last").setPayload(ByteString.EMPTY);
+        Runnable disconnect = broker.getGateway().submit(Principal.ANONYMOUS, request.build(), response -> {});
+        broker.advanceMillis(100);
+        if (hasDisconnected) disconnect.run();
+        broker.advanceMillis(500);
+
+        List<List<Response>> responses = submitEnqueues("flooded", FLOOD_TASK_COUNT);
+        broker.advanceMillis(200);
+        assertEquals(hasDisconnected, responses.stream().noneMatch(List::isEmpty));
+        broker.advanceMillis(350);
+        assertTrue(responses.stream().noneMatch(List::isEmpty));
+        assertEquals(FLOOD_TASK_COUNT, countRefusals(responses));
+    }
+
+    @Test
+    void completesATaskWhilePollsFillTheLimitOnPendingRequests() {
+        broker.enqueueTasks("flooded", "account", "charge");
+        LeasedTask leased = broker.leaseTask("charge");
+        List<Response> responses;
+        do {
+            responses = broker.submit("lease_tasks {queues: 'other' wait_millis: 60000}");
+        } while (responses.isEmpty());
+        assertEquals(1, countRefusals(List.of(responses)));
+
+        broker.completeTask(leased);
     }
 
     @Test
@@ -140,6 +199,26 @@ class OverloadTest {
         assertTrue(writeCount <= emptyWriteCount + 1, writeCount + " writes, against " + emptyWriteCount);
     }
 
+    /** Adds 5,000 tasks to {@code frame}, all of which are refused, and returns the resulting limits of its stream's window. */
+    private List<Integer> recordInputWindows(int batchSize, int lagMillis, ClientFrame.Builder frame) {
+        broker.setSpaceLow(true);
+        broker.pauseMillis(lagMillis);
+        broker.advanceMillis(1);
+        var task = EnqueueTaskRequest.newBuilder().setQueue("flooded").setPayload(ByteString.EMPTY);
+        for (int id = 0; id < FLOOD_TASK_COUNT / batchSize; id++) {
+            Request.Builder request = frame.addRequestsBuilder().setId(id);
+            for (int index = 0; index < batchSize; index++) {
+                task.setTaskKey("task-" + nextTaskIndex++);
+                if (batchSize == 1) request.setEnqueueTask(task);
+                else request.getEnqueueTasksBuilder().addTasks(task);
+            }
+        }
+        var link = new WorkerLink();
+        broker.getGateway().acceptClient(Principal.ANONYMOUS, link).onFrame(frame.build());
+        broker.advanceMillis(500);
+        return link.inputWindows;
+    }
+
     private WorkerLink subscribeWorker(int slotCount) {
         var worker = new WorkerLink();
         broker.getGateway()
@@ -184,6 +263,7 @@ class OverloadTest {
 
     private static final class WorkerLink implements Link<ServerFrame> {
         final List<Response> responses = new ArrayList<>();
+        final List<Integer> inputWindows = new ArrayList<>();
         long unreadBytes;
         int taskCount;
 
@@ -197,6 +277,11 @@ class OverloadTest {
         @Override
         public boolean isWritable() {
             return unreadBytes < WINDOW_BYTES / 2;
+        }
+
+        @Override
+        public void limitInputWindow(int maxBytes) {
+            inputWindows.add(maxBytes);
         }
 
         @Override

@@ -22,7 +22,7 @@ class ThroughputCollapseTest {
 
         model.setRoundTripMillis(500, 2_500);
 
-        expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 20));
+        checkThroughput(model, load, 20);
     }
 
     @Test
@@ -65,7 +65,19 @@ class ThroughputCollapseTest {
         load.tasksPerSecond = 800;
         int handOutCount = runOutageWithUnlimitedRetries(model, load);
 
-        expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 2));
+        checkThroughput(model, load, 2);
+        checkDeliveries(model, load, handOutCount + load.handOutCount);
+    }
+
+    /** The initial minimum of the total window is 512 tasks, which this store takes longer for than the callers' timeout. */
+    @Test
+    void confirmsWithinTheCallersTimeoutAfterAnOutageOfASlowOwner() {
+        var model = new LoadModel(600, 1);
+        Load load = model.addLoad("load", 12).startWorker(4_000);
+        load.tasksPerSecond = 500;
+        int handOutCount = runOutageWithUnlimitedRetries(model, load);
+        model.runSeconds(10);
+        assertTrue(load.acceptedCount >= 0.9 * 10 * load.tasksPerSecond, "acceptedCount=" + load.acceptedCount);
         checkDeliveries(model, load, handOutCount + load.handOutCount);
     }
 
@@ -84,7 +96,7 @@ class ThroughputCollapseTest {
         load.tasksPerSecond = 0;
         load.tryNanos = 0;
         model.runSeconds(90);
-        assertEquals(load.acceptedCount, earlierHandOutCount + load.handOutCount);
+        assertEquals(load.totalAcceptedCount, earlierHandOutCount + load.handOutCount);
     }
 
     private static void checkThroughput(LoadModel model, Load load, int seconds) {

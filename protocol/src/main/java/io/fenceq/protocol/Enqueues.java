@@ -1,7 +1,9 @@
 package io.fenceq.protocol;
 
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.RequestOrBuilder;
+import io.fenceq.protocol.v1.Response;
 import java.util.concurrent.TimeUnit;
 
 /** What the throttles of clients, gateways and owners need to know about a request. */
@@ -14,6 +16,15 @@ public final class Enqueues {
     /** Returns 0 if {@code request} is no enqueue. */
     public static int countTasks(RequestOrBuilder request) {
         return request.hasEnqueueTask() ? 1 : request.getEnqueueTasks().getTasksCount();
+    }
+
+    /** Returns how many tasks of {@code request} have the result OVERLOADED in {@code response}. */
+    public static int countRefusedTasks(RequestOrBuilder request, Response response) {
+        if (response.getProblem().getCode() == ErrorCode.OVERLOADED) return countTasks(request);
+        if (!response.hasEnqueueTasks()) return 0;
+        return (int) response.getEnqueueTasks().getResultsList().stream()
+                .filter(result -> result.getProblem().getCode() == ErrorCode.OVERLOADED)
+                .count();
     }
 
     public static EnqueueTaskRequest getFirstTask(RequestOrBuilder enqueue) {

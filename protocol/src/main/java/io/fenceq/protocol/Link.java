@@ -18,6 +18,12 @@ public interface Link<F> {
         return true;
     }
 
+    /**
+     * Limits the flow-control window of the other side to {@code maxBytes}, once it has used what it was granted before.
+     * Does nothing on a link without flow control.
+     */
+    default void limitInputWindow(int maxBytes) {}
+
     /** Closes the connection after the queued frames. This side's listener gets no further call. */
     void close();
 }

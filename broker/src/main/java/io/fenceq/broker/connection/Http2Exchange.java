@@ -17,6 +17,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2LocalFlowController;
 import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.HttpConversionUtil;
@@ -75,6 +76,18 @@ public final class Http2Exchange extends Exchange {
     public void acknowledgeInput(int byteCount) {
         try {
             if (handler.decoder().flowController().consumeBytes(stream, byteCount)) handler.scheduleFlush(context);
+        } catch (Http2Exception e) {
+            handler.onError(context, /* outbound= */ false, e);
+        }
+    }
+
+    /** Limits the window that {@link #acknowledgeInput} restores. That of the connection, and so of its other calls, stays. */
+    public void limitInputWindow(int maxBytes) {
+        Http2LocalFlowController inputWindows = handler.decoder().flowController();
+        int delta = Math.min(maxBytes, inputWindows.initialWindowSize()) - inputWindows.initialWindowSize(stream);
+        try {
+            inputWindows.incrementWindowSize(stream, delta);
+            if (delta > 0) handler.scheduleFlush(context);
         } catch (Http2Exception e) {
             handler.onError(context, /* outbound= */ false, e);
         }

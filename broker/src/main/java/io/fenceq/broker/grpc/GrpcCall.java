@@ -103,6 +103,10 @@ final class GrpcCall {
         acknowledgeInput();
     }
 
+    void limitInputWindow(int maxBytes) {
+        if (!exchange.isEnded()) exchange.limitInputWindow(maxBytes);
+    }
+
     int getBufferedBytes() {
         return input.getBufferedBytes();
     }

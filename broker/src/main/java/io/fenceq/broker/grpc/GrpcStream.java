@@ -183,6 +183,11 @@ final class GrpcStream implements GrpcCall.Listener {
         }
 
         @Override
+        public void limitInputWindow(int maxBytes) {
+            call.limitInputWindow(maxBytes);
+        }
+
+        @Override
         public void close() {
             listener = null;
             endOutput();

@@ -25,11 +25,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +95,54 @@ class Http2HandlerTest {
             if (!Arrays.equals(writtenBytes, receivedBytes)) blockedStepCount++;
         }
         assertTrue(blockedStepCount > 20 && blockedStepCount < 1_980, "blockedStepCount=" + blockedStepCount);
+    }
+
+    @Test
+    void limitsInputWindowOfOneStreamButNotOfItsConnection() throws Exception {
+        ByteBuf acknowledgement = Unpooled.buffer();
+        Http2CodecUtil.writeFrameHeader(acknowledgement, 0, Http2FrameTypes.SETTINGS, new Http2Flags().ack(true), 0);
+        connection.channel.writeInbound(acknowledgement);
+        Http2Exchange exchange = openStream(1);
+        exchange.setDataListener((data, isLast) -> exchange.acknowledgeInput(data.readableBytes()));
+        connection.readOutput();
+        exchange.limitInputWindow(0);
+        for (int count = 0; count < 64; count++)
+            sendFrame(Http2FrameTypes.DATA, 1, Unpooled.wrappedBuffer(new byte[16 << 10]));
+        assertEquals(Map.of(0, 1 << 20), readWindowUpdates());
+
+        exchange.limitInputWindow(1_000);
+        assertEquals(Map.of(1, 1_000), readWindowUpdates());
+        exchange.limitInputWindow(Integer.MAX_VALUE);
+        assertEquals(Map.of(1, (1 << 20) - 1_000), readWindowUpdates());
+    }
+
+    @Test
+    void opensAFloodOfAuthenticatedStreamsInTurnsOfOneSlice() throws Exception {
+        connection.publicServicesByPath.put("/costly", exchange -> {
+            exchange.setCallerClass(CallerClass.AUTHENTICATED);
+            exchange.connection.countStream();
+            connection.channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+        });
+        int streamId = 1;
+        for (int streamCount : new int[] {20, 900}) {
+            ByteBuf input = Unpooled.buffer();
+            for (int count = 0; count < streamCount; count++, streamId += 2)
+                input.writeBytes(encodeRequestHeaders(streamId, "/costly"));
+            connection.channel.writeInbound(input);
+        }
+        assertEquals(20, connection.exchanges.size());
+
+        for (int millis = 0; millis < 1_000; millis++) {
+            int previousCount = connection.exchanges.size();
+            connection.channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+            connection.channel.runPendingTasks();
+            int startedCount = connection.exchanges.size() - previousCount;
+            assertTrue(
+                    startedCount <= ReadThrottle.SLICE_BYTES / Http2CodecUtil.FRAME_HEADER_LENGTH,
+                    "startedCount=" + startedCount);
+        }
+        assertEquals(920, connection.exchanges.size());
+        assertTrue(connection.channel.config().isAutoRead());
     }
 
     @Test
@@ -229,6 +280,10 @@ class Http2HandlerTest {
     }
 
     private void sendRequestHeaders(int streamId, String path) throws Http2Exception {
+        connection.channel.writeInbound(encodeRequestHeaders(streamId, path));
+    }
+
+    private ByteBuf encodeRequestHeaders(int streamId, String path) throws Http2Exception {
         ByteBuf block = Unpooled.buffer();
         headersEncoder.encodeHeaders(
                 streamId,
@@ -238,14 +293,23 @@ class Http2HandlerTest {
                         .path(path)
                         .add("content-type", "application/grpc"),
                 block);
-        sendFrame(Http2FrameTypes.HEADERS, streamId, block);
+        return encodeFrame(Http2FrameTypes.HEADERS, streamId, block);
     }
 
     private void sendFrame(byte type, int streamId, ByteBuf payload) {
+        connection.channel.writeInbound(encodeFrame(type, streamId, payload));
+    }
+
+    private Map<Integer, Integer> readWindowUpdates() {
+        return readFrames(Http2FrameTypes.WINDOW_UPDATE).stream()
+                .collect(Collectors.toMap(Frame::streamId, frame -> frame.payload.readInt(), Integer::sum));
+    }
+
+    private static ByteBuf encodeFrame(byte type, int streamId, ByteBuf payload) {
         ByteBuf frame = Unpooled.buffer();
         Http2Flags flags = new Http2Flags().endOfHeaders(type == Http2FrameTypes.HEADERS);
         Http2CodecUtil.writeFrameHeader(frame, payload.readableBytes(), type, flags, streamId);
-        connection.channel.writeInbound(frame.writeBytes(payload));
+        return frame.writeBytes(payload);
     }
 
     /** Consumes all output, and returns its frames of {@code expectedType}. */

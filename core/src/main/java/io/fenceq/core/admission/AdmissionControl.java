@@ -6,6 +6,7 @@ import io.fenceq.protocol.Enqueues;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** An owner's schedulers, and what they share. Each store group has one, so a slow group delays only its own shards. */
 public final class AdmissionControl {
@@ -13,11 +14,14 @@ public final class AdmissionControl {
     private static final int MAX_SAMPLED_KEYS = 16_384;
 
     private final Context context;
+    private final IntToLongFunction minStoreNanosByGroup;
     private final List<WorkScheduler> schedulers = new ArrayList<>();
     private final LongLinkedOpenHashSet sampledKeys = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet abandonedEnqueueIds = new LongLinkedOpenHashSet();
 
-    public AdmissionControl(Context context) {
+    /** {@code minStoreNanosByGroup} gives the lowest recent latency of any store request. */
+    public AdmissionControl(Context context, IntToLongFunction minStoreNanosByGroup) {
+        this.minStoreNanosByGroup = minStoreNanosByGroup;
         this.context = context;
         for (int group = 0; group < context.layout.groupCount(); group++)
             schedulers.add(new WorkScheduler(context, this));
@@ -33,7 +37,11 @@ public final class AdmissionControl {
     }
 
     public void startWaitingWork() {
-        for (WorkScheduler scheduler : schedulers) scheduler.startWaitingWork();
+        for (int group = 0; group < schedulers.size(); group++) {
+            WorkScheduler scheduler = schedulers.get(group);
+            scheduler.setMinStoreLatency(minStoreNanosByGroup.applyAsLong(group));
+            scheduler.startWaitingWork();
+        }
     }
 
     /** Refuses the enqueue unless it has started. */

@@ -77,6 +77,10 @@ final class BaseLatencyProbe {
         lastCheckMillis = wallMillis;
     }
 
+    void cancelProbe() {
+        state = State.IDLE;
+    }
+
     void recordWork(int cost, boolean isBulk, long startNanos) {
         if (startNanos >= round.startNanos) round.addWork(cost, isBulk, context.getNanos() - startNanos);
     }

@@ -100,6 +100,11 @@ final class FloodDetector {
         return true;
     }
 
+    /** Leaves {@code nanos} out of the current measurement, in which neither demand nor starts were recorded. */
+    void skipInterval(long nanos, long nowNanos) {
+        periodStartNanos = Math.min(nowNanos, periodStartNanos + nanos);
+    }
+
     /** Discards the current measurement. */
     void startPeriod(long nowNanos) {
         periodStartNanos = nowNanos;

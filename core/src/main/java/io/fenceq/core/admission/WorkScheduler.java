@@ -154,6 +154,10 @@ public final class WorkScheduler {
         finishWork(Costs.computeCost(1, bodyBytes), true, startNanos, isCommitted);
     }
 
+    void setMinStoreLatency(long nanos) {
+        windows.setMinStoreLatency(nanos);
+    }
+
     int getWaitingCost() {
         return waitingCost;
     }
@@ -279,6 +283,7 @@ public final class WorkScheduler {
         hasRefusals = flows.stream().anyMatch(EnqueueFlow::hasRefusals);
         // While the store is stalled, every queue demands more than it gets.
         if (windows.isStalled()) floodDetector.startPeriod(nowNanos);
+        else if (windows.isWithholdingAll()) floodDetector.skipInterval(CHECK_INTERVAL_NANOS, nowNanos);
         floodDetector.updateState(nowNanos, hasRefusals, flows.stream().anyMatch(flow -> flow.hasLongWait(nowNanos)));
         windows.setCatchingUp(hasRefusals && !floodDetector.isFlooded());
         isOverloadLasting = floodDetector.isFlooded() || flows.stream().anyMatch(EnqueueFlow::hasLastingRefusals);

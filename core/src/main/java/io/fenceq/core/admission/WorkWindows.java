@@ -20,6 +20,9 @@ final class WorkWindows {
     /** The rest of the total window lets regular work start at once. */
     private static final double MAX_BULK_SHARE = 0.75;
 
+    /** From this latency on, a probe takes longer than an enqueue may wait. */
+    private static final long SLOW_STORE_NANOS = 250 * MILLISECOND;
+
     private final Context context;
     private final TotalWindow total;
     private final BulkWindow bulk = new BulkWindow();
@@ -28,6 +31,7 @@ final class WorkWindows {
     private int runningBulkCost;
     private long lastRegularNanos;
     private long lastLatencyNanos;
+    private long minStoreNanos;
     private boolean hasRegularWork;
     private Sample sample = new Sample(0);
 
@@ -101,6 +105,10 @@ final class WorkWindows {
         bulk.isCatchingUp = isCatchingUp;
     }
 
+    void setMinStoreLatency(long nanos) {
+        minStoreNanos = nanos;
+    }
+
     void recordBulkEnqueue() {
         sample.bulkEnqueueCount++;
     }
@@ -114,6 +122,13 @@ final class WorkWindows {
         hasRegularWork = runningCost > runningBulkCost || nowNanos - lastRegularNanos < REGULAR_WORK_NANOS;
         boolean isFull = sample.peakCost >= MAX_BULK_SHARE * total.getSize();
         total.measureStall(sample, nowNanos, hasWaitingWork);
+        if (minStoreNanos > Math.max(SLOW_STORE_NANOS, total.getTargetNanos())) {
+            // If queueing is the cause after all, the latency rises with the window, and a probe corrects the base.
+            probe.cancelProbe();
+            // The first work to finish is the fastest, and the base follows lower latencies by itself.
+            total.resetBaseLatency(2 * Math.max((double) minStoreNanos, sample.getMeanNanos()));
+            bulk.raiseBase(total.getBaseLatencyNanos());
+        }
         if (probe.isRunning()) {
             boolean isBulkProbe = probe.isWithholdingBulk();
             Sample result = probe.pollResult(hasRegularWork, isBulkProbe && bulk.isYielding());

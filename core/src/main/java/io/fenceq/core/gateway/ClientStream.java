@@ -48,6 +48,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     private final CallerStatus callerStatus = new CallerStatus();
     private final StreamDelay delay;
     private final RefusalPacer refusalPacer = new RefusalPacer(this::sendResponse);
+    private final InputThrottle inputThrottle;
     private final FrameWriter<ServerFrame, ServerFrame.Builder> writer;
     private final Map<Long, Runnable> cancellationsByPollId = new LinkedHashMap<>();
     private @Nullable StreamSession session;
@@ -67,6 +68,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         this.gateway = gateway;
         this.principal = principal;
         delay = new StreamDelay(gateway.pools.context.getNanos() / MILLISECOND);
+        inputThrottle = new InputThrottle(link, gateway.pools.router.pauses);
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         append(FrameWriter.SMALL_MESSAGE_BYTES)
                 .setClusterId(gateway.pools.context.layout.clusterId())
@@ -164,6 +166,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
 
     void checkLiveness() {
         refusalPacer.runCheck(gateway.pools.context.getNanos());
+        inputThrottle.runCheck();
         long heartbeatDelayNanos = session == null && pendingRequestCount > 0
                 ? WAITING_PRODUCER_HEARTBEAT_DELAY_NANOS
                 : HEARTBEAT_DELAY_NANOS;
@@ -202,6 +205,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
                 .setSessionId(principal.qualifySessionId(requested.getSessionId()))
                 .build();
         gateway.pools.closeSession(subscription.getSessionId());
+        inputThrottle.disableThrottling();
         session = new StreamSession(gateway.pools, this, subscription);
         if (subscription.hasRouting()) {
             workerHints = new WorkerHints(session, subscription.getRouting(), gateway.advertisedOwners);
@@ -212,6 +216,10 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
 
     private void submit(Request request) {
         long id = request.getId();
+        switch (request.getOperationCase()) {
+            case LEASE_TASKS, COMPLETE_TASK, FAIL_TASK, RELEASE_TASK, EXTEND_LEASE -> inputThrottle.disableThrottling();
+            default -> {}
+        }
         if (!request.hasLeaseTasks()) {
             pendingRequestCount++;
             boolean isLate = callerStatus.transitMillis > Call.TIMEOUT_NANOS / MILLISECOND;
@@ -220,6 +228,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
                 // If the client's clock has stood still, all further frames of this stream look late.
                 if (isLate && hasUnavailableResult(response)) sendGoAway();
                 if (producerHints != null) producerHints.recordResponse(request, response);
+                inputThrottle.recordResponse(request, response);
                 refusalPacer.sendResponse(request, response, gateway.pools.context.getNanos());
             });
             return;

@@ -56,6 +56,7 @@ public final class Gateway implements Role {
     private final FrameWriter.Outbox outbox;
     private final PendingRequestLimit admission;
     private final QueueShares queueShares;
+    private final UnaryRefusalPacer refusalPacer;
     private final QueueRequests queueRequests;
     private final TaskRequests taskRequests;
     private final PayloadRequests payloadRequests;
@@ -85,6 +86,7 @@ public final class Gateway implements Role {
         queueShares = new QueueShares(context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         admission = new PendingRequestLimit(
                 context, "the gateway", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
+        refusalPacer = new UnaryRefusalPacer(context);
         validator = new RequestValidator(context);
         var membership = new KnownMembership(context, identity.brokerIncarnation, snapshot);
         pools = new WorkerPools(context, membership, identity.index, peers, outbox, outputBudget);
@@ -105,7 +107,8 @@ public final class Gateway implements Role {
      * @return the action to run if the caller disconnects
      */
     public Runnable submit(Principal principal, Request request, Consumer<Response> callback) {
-        return submit(principal, request, new CallerStatus(), callback);
+        var caller = new CallerStatus();
+        return submit(principal, request, caller, refusalPacer.wrapCallback(request, caller, callback));
     }
 
     Runnable submit(Principal principal, Request request, CallerStatus caller, Consumer<Response> callback) {
@@ -152,7 +155,7 @@ public final class Gateway implements Role {
                     problem == null
                             ? admission.createRefusal()
                             : Response.newBuilder().setProblem(problem).build());
-            return () -> {};
+            return caller::markDisconnected;
         }
         admission.add(request);
         queueShares.add(request);

@@ -59,7 +59,7 @@ final class RequestPacer {
                 + intervalNanos;
     }
 
-    private long getRoundTripNanos() {
+    long getRoundTripNanos() {
         return Math.min(minLatencyNanos, previousMinLatencyNanos);
     }
 }

@@ -82,6 +82,11 @@ public final class StorePipelines {
         }
     }
 
+    /** Returns the lowest latency of the reads and writes of at least the last second with results. */
+    public long getMinLatencyNanos(int group) {
+        return Math.min(reads.get(group).getRoundTripNanos(), writes.get(group).getRoundTripNanos());
+    }
+
     public boolean isSpaceLow(int shard) {
         return store.isSpaceLow(store.getLayout().getGroup(shard));
     }

@@ -78,7 +78,7 @@ public final class Owner {
         this.pipelines = pipelines;
         this.membership = membership;
         resources = new ShardResources(context, pipelines);
-        admissionControl = new AdmissionControl(context);
+        admissionControl = new AdmissionControl(context, pipelines::getMinLatencyNanos);
         dispatcher = new Dispatcher(context, admissionControl);
         admission = new PendingRequestLimit(
                 context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());

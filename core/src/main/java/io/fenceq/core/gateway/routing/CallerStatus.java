@@ -10,7 +10,7 @@ public final class CallerStatus {
 
     private boolean isDisconnected;
 
-    boolean isDisconnected() {
+    public boolean isDisconnected() {
         return isDisconnected;
     }
 

@@ -40,6 +40,7 @@ public final class BackupWriter {
         if (Files.exists(file)) throw new FileAlreadyExistsException(file.toString());
         Path directory = file.toAbsolutePath().resolveSibling("").normalize();
         Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
+        partialFile.toFile().deleteOnExit(); // A signal skips the finally block.
         try {
             try (FileChannel channel = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
                 var hashing = new HashingOutputStream(Hashing.sha256(), Channels.newOutputStream(channel));

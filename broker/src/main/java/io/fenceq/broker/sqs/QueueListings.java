@@ -63,6 +63,7 @@ final class QueueListings {
                 if (SqsNames.isFifoName(queue.getQueue()) && filter.test(queue)) names.add(queue.getQueue());
             }
             if (names.size() <= maxResultCount && !page.getNextPageToken().isEmpty()) {
+                call.releaseResponses();
                 return readPages(prefix, page.getNextPageToken(), outputName);
             }
             Map<String, Object> output = new HashMap<>();

@@ -2,6 +2,8 @@ package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.fenceq.core.common.Receipt;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.Link;
@@ -11,9 +13,11 @@ import io.fenceq.store.Member;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Half of the shards belong to a broker of 0.4.0, which ignores newer fields and confirms every request. */
@@ -27,6 +31,25 @@ class OldOwnerTest {
                 "max_successor_id: 1"
             })
     void getsNoRepairWhoseConditionItWouldIgnore(String condition) {
+        assertEquals(
+                Set.of(ErrorCode.TASK_NOT_FOUND, ErrorCode.UNAVAILABLE),
+                collectErrorCodes(index -> "repair_task {queue: 'q' task_key: '" + index
+                        + "' action: CANCEL successors: CANCEL_SUCCESSORS " + condition + "}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, UNAVAILABLE", "true, ERROR_CODE_UNSPECIFIED"})
+    void getsOnlyAConfirmationThatMayShortenTheLease(boolean allowsShortening, ErrorCode expectedCode) {
+        assertEquals(
+                Set.of(ErrorCode.TASK_NOT_FOUND, expectedCode),
+                collectErrorCodes(index -> "extend_lease {confirm_only: true allow_shortening: %s receipt: '%s'}"
+                        .formatted(
+                                allowsShortening,
+                                new Receipt(index % SingleBroker.SHARD_COUNT, 1, new RowKeys().forTask(1, "a"), 1, 1, 1)
+                                        .format())));
+    }
+
+    private static Set<ErrorCode> collectErrorCodes(IntFunction<String> formatRequest) {
         var broker = new SingleBroker();
         broker.call("create_queue {queue: 'q' ordering_group: 'g' partition_count: 8}");
         var deliveries = new ArrayDeque<Runnable>();
@@ -45,18 +68,15 @@ class OldOwnerTest {
         broker.advanceMillis(1_000);
 
         List<List<Response>> calls = IntStream.range(0, 32)
-                .mapToObj(index -> broker.submit("repair_task {queue: 'q' task_key: '" + index
-                        + "' action: CANCEL successors: CANCEL_SUCCESSORS " + condition + "}"))
+                .mapToObj(index -> broker.submit(formatRequest.apply(index)))
                 .toList();
         for (int step = 0; step < 10; step++) {
             while (!deliveries.isEmpty()) deliveries.remove().run();
             broker.advanceMillis(50);
         }
 
-        assertEquals(
-                Set.of(ErrorCode.TASK_NOT_FOUND, ErrorCode.UNAVAILABLE),
-                calls.stream()
-                        .map(call -> broker.await(call).getProblem().getCode())
-                        .collect(Collectors.toSet()));
+        return calls.stream()
+                .map(call -> broker.await(call).getProblem().getCode())
+                .collect(Collectors.toSet());
     }
 }

@@ -85,7 +85,7 @@ public final class Call {
     }
 
     public void failOnOldOwner(int shard) {
-        fail(ErrorCode.UNAVAILABLE, "the owner of shard " + shard + " runs release 0.4.0; this repair needs 0.4.1");
+        fail(ErrorCode.UNAVAILABLE, "the owner of shard " + shard + " runs release 0.4.0; this request needs 0.4.1");
     }
 
     public void fail(ErrorCode code, String detail) {

@@ -85,11 +85,18 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     boolean canSend(ShardRequest request) {
         return hasReceivedFrame
                 || (Enqueues.countTasks(request.getRequest()) == 0
-                        && !request.getRequest().hasRepairTask());
+                        && !request.getRequest().hasRepairTask()
+                        && !mustKeepLease(request));
+    }
+
+    /** An owner of 0.4.0, which its first frame reveals, takes a confirmation for an extension that replaces the deadline. */
+    private static boolean mustKeepLease(ShardRequest request) {
+        var extension = request.getRequest().getExtendLease();
+        return extension.getConfirmOnly() && !extension.getAllowShortening();
     }
 
     void sendSubrequest(Router.Subrequest subrequest) {
-        if (!hasOwnerClock && isConditionalRepair(subrequest.request)) {
+        if (!hasOwnerClock && (isConditionalRepair(subrequest.request) || mustKeepLease(subrequest.request))) {
             subrequest.call.failOnOldOwner(subrequest.request.getShard());
             return;
         }

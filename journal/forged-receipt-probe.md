@@ -11,7 +11,11 @@ receipt has its current secret.
 **Rejected.** Keeping the secret instead of the queue: it proves only the last attempt, so a superseded receipt would get `TASK_NOT_FOUND`, which SQS
 reports as a successful deletion.
 
-**Cost.** 3 to 5 bytes per retained task, in an optional field that 0.4.0 ignores. Tasks that finished under 0.4.0 stay detectable until their
-retention ends. Response times are not equalized.
+**Cost.** 3 to 5 bytes per retained task, in an optional field that 0.4.0 ignores. Response times are not equalized.
 
-**Tests.** `ForeignTaskTest.answersForgedReceiptOfForeignTaskAsThatOfMissingTask`.
+**Tasks that finished under 0.4.0** have neither a queue nor a secret, and their row key is a digest. So the owner cannot tell a made-up receipt from a worker's repeat, which must succeed:
+no complete fix exists. A scoped token now sees such a task only with its exact task ID, and only for 12 h after it finished, the longest lease. Before, the task key sufficed for the whole retention.
+The cost: a genuine receipt that a scoped token sends later, or that precedes a redrive, gets `TASK_NOT_FOUND`.
+
+**Tests.** `ForeignTaskTest.answersForgedReceiptOfForeignTaskAsThatOfMissingTask` and `showsTaskWithoutRetiredQueueIdOnlyToRecentReceiptWithItsId`.
+`hidesForeignTaskThatFinishedWithoutRetiredQueueId` is the expected failure.

@@ -15,6 +15,7 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.testing.KnownIssue;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -71,14 +72,36 @@ class ForeignTaskTest {
         }
     }
 
-    @Test
-    void hidesForeignTaskThatFinishedWithoutRetiredQueueId() {
+    private LeasedTask completeTaskAsEarlierRelease() {
         LeasedTask task = leaseTask("cards");
         broker.completeTask(task);
         byte[] rowKey = Receipt.parse(task.getReceipt()).taskRow().toByteArray();
         broker.restartWithWrites(broker.takeSnapshot().stream()
                 .map(write -> removeRetiredQueueId(write, rowKey))
                 .toList());
+        return task;
+    }
+
+    @Test
+    void showsTaskWithoutRetiredQueueIdOnlyToRecentReceiptWithItsId() {
+        LeasedTask task = completeTaskAsEarlierRelease();
+        Receipt genuine = Receipt.parse(task.getReceipt());
+        var guess = new Receipt(genuine.shard(), genuine.tenureEpoch(), genuine.taskRow(), genuine.taskId() + 1, 1, 0);
+        setScope("ledger");
+        broker.assertFails(TASK_NOT_FOUND, "complete_task {receipt: '" + guess.format() + "'}");
+        setScope("cards");
+        broker.completeTask(task);
+
+        broker.stepWallClock(Duration.ofHours(12).toMillis() + 1);
+        setScope("ledger");
+        broker.assertFails(TASK_NOT_FOUND, "complete_task" + forgeReceipt(task, "payment"));
+        setScope("");
+        broker.completeTask(task);
+    }
+
+    @Test
+    void hidesForeignTaskThatFinishedWithoutRetiredQueueId() {
+        LeasedTask task = completeTaskAsEarlierRelease();
         setScope("ledger");
         broker.assertFails(TASK_NOT_FOUND, "fail_task" + forgeReceipt(task, "missing"));
 

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.Continuation;
@@ -10,10 +11,14 @@ import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskStatus;
+import java.time.Duration;
 import java.util.List;
 
 /** The permission checks that only the owner can make. Each check returns false after it has failed the operation. */
 public final class CallerChecks {
+    /** The longest lease. */
+    private static final long MAX_RECEIPT_DELAY_MILLIS = Duration.ofHours(12).toMillis();
+
     private CallerChecks() {}
 
     /** No request can change a completed or cancelled task, or read its payload. */
@@ -31,14 +36,24 @@ public final class CallerChecks {
      * Returns whether the caller covers no queue that {@code task} has been in, and so must not learn that it exists. The
      * result is meaningless if the operation is waiting afterwards.
      */
-    public static boolean isForeignTask(RequestOperation operation, TaskRow task) {
+    public static boolean isForeignTask(RequestOperation operation, TaskRow task, long receiptTaskId) {
         long originQueueId = task.isRetired() ? task.record.retiredQueueId : task.record.getOriginQueueId();
-        if (!operation.request.hasCaller() || originQueueId == 0) return false;
+        if (!operation.request.hasCaller()) return false;
         if (task.record.continuations.stream().anyMatch(step -> canReach(operation, step.getQueue()))) return false;
+        if (originQueueId == 0)
+            return !canReach(operation, Selectors.forPrefix("")) && !mayBeLateReceipt(operation, task, receiptTaskId);
         QueuePartition origin = task.isRetired()
                 ? operation.requirePartition(originQueueId)
                 : operation.shard.partitions.getOriginPartition(task);
         return operation.isWaiting() || !origin.exists() || !canReach(operation, origin);
+    }
+
+    /** A task that finished under 0.4.0 has neither its queue nor its secret, but its workers need their answers. */
+    private static boolean mayBeLateReceipt(RequestOperation operation, TaskRow task, long receiptTaskId) {
+        long finishMillis = Iterables.getLast(task.record.history, TaskEvent.getDefaultInstance())
+                .getTime();
+        return receiptTaskId == task.record.taskId
+                && operation.shard.context.getWallMillis() - finishMillis <= MAX_RECEIPT_DELAY_MILLIS;
     }
 
     /** Returns {@code status} without the actors and details of the events of steps beyond the caller's scope. */

@@ -61,7 +61,7 @@ final class ReceiptOperation extends RequestOperation {
         // Anyone can compute a task's row key, so only the secret entitles a caller to learn of a task beyond its
         // scope.
         boolean hasSecret = task.record.leaseSecret != 0 && task.record.leaseSecret == receipt.secret();
-        boolean isVisible = task.exists() && (hasSecret || !CallerChecks.isForeignTask(this, task));
+        boolean isVisible = task.exists() && (hasSecret || !CallerChecks.isForeignTask(this, task, receipt.taskId()));
         if (isWaiting() || (isVisible && !CallerChecks.checkTask(this, task))) return;
         Outcome outcome = task.record.outcome;
         boolean isLatestAttempt = task.record.taskId == receipt.taskId() && task.record.attempt == receipt.attempt();

@@ -13,6 +13,8 @@ import io.fenceq.simulation.workload.Workload;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run. Its seed determines the topology, the limits, the workload and the faults. */
@@ -49,9 +51,15 @@ public final class Simulation {
 
     /** Runs {@code seed}. A failure is an AssertionError whose message has the command that replays it. */
     public static Result runSeed(long seed, @Nullable PrintStream trace) {
+        return runSeed(seed, trace, cluster -> () -> true);
+    }
+
+    /** {@code startClient} adds a client to the workload, and returns the test of whether that has finished. */
+    static Result runSeed(
+            long seed, @Nullable PrintStream trace, Function<SimulatedCluster, BooleanSupplier> startClient) {
         var simulation = new Simulation(seed, trace);
         try {
-            return simulation.run();
+            return simulation.run(startClient);
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError(
                     "seed " + seed + " (" + simulation.profile + ") failed at "
@@ -85,7 +93,7 @@ public final class Simulation {
                 options);
     }
 
-    private Result run() {
+    private Result run(Function<SimulatedCluster, BooleanSupplier> startClient) {
         boolean areClocksAccurate = profile == Profile.ROLLING_RESTART || scheduler.drawChance(0.6);
         scheduler.trace(() -> profile + " " + cluster.getTopology() + " areClocksAccurate=" + areClocksAccurate);
         cluster.getNetwork().setMaxLatencyNanos(scheduler.drawNanos(MILLI / 10, 4 * MILLI));
@@ -94,12 +102,14 @@ public final class Simulation {
         var faults = new FaultInjector(cluster, workload, profile, areClocksAccurate);
         long durationNanos = scheduler.drawNanos(SECOND, 15 * SECOND);
         workload.start(scheduler.drawElement(List.of(30, 100, 200)), durationNanos);
+        BooleanSupplier isClientFinished = startClient.apply(cluster);
         if (profile == Profile.ROLLING_RESTART) {
             faults.runRollingRestart(durationNanos);
         } else {
             faults.runRandomFaults(durationNanos);
         }
         workload.stop();
+        checkInvariant(scheduler.runUntil(isClientFinished, DRAIN_TIMEOUT_NANOS), "the added client did not finish");
         awaitDrain(workload);
         if (profile == Profile.ROLLING_RESTART) {
             Map<ErrorCode, Integer> errorCounts = cluster.getCheckers().getEnqueueErrorCounts();

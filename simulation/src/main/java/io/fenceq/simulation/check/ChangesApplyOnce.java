@@ -53,6 +53,7 @@ final class ChangesApplyOnce implements Invariant {
         if (repair.getState() == TaskState.SCHEDULED) {
             scheduledFilterReasons.add(repair.getReason());
         } else if (repair.getSuccessors() == SuccessorAction.RELEASE_SUCCESSORS
+                && !repair.getAllStates()
                 && repair.getState() != TaskState.WAITING
                 && repair.getState() != TaskState.DEAD_LETTERED) {
             releasedKeysByReason.putIfAbsent(repair.getReason(), new HashSet<>());

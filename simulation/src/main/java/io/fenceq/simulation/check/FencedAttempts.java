@@ -41,6 +41,7 @@ final class FencedAttempts implements Invariant {
     private final Set<AttemptId> pushedAttempts = new HashSet<>();
     private final Set<Report> receivedReports = new HashSet<>();
     private final Set<RepairTaskRequest> cancellationsWithAllowLeased = new HashSet<>();
+    private final Set<String> purgedQueues = new HashSet<>();
 
     FencedAttempts(CommittedState state) {
         this.state = state;
@@ -113,6 +114,7 @@ final class FencedAttempts implements Invariant {
 
     /** A leased task can be the successor of a dead-lettered one. */
     private boolean mayCancelLease(CommittedTask task) {
+        if (purgedQueues.contains(task.getCurrentQueue().getName())) return true;
         return cancellationsWithAllowLeased.stream()
                 .anyMatch(repair -> repair.getTaskKey().equals(task.getCurrentTaskKey())
                         || (repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS
@@ -152,6 +154,8 @@ final class FencedAttempts implements Invariant {
     @Override
     public Consumer<Response> observeRequest(Request request) {
         if (request.getRepairTask().getAllowLeased()) cancellationsWithAllowLeased.add(request.getRepairTask());
+        if (request.getRepairTasks().getAllStates())
+            purgedQueues.add(request.getRepairTasks().getQueue());
         TaskRecord.Outcome outcome = switch (request.getOperationCase()) {
             case COMPLETE_TASK -> TaskRecord.Outcome.COMPLETED;
             case FAIL_TASK -> TaskRecord.Outcome.FAILED;

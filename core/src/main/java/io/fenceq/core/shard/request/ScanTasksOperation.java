@@ -15,6 +15,7 @@ import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListTasksResponse;
 import io.fenceq.protocol.v1.Response;
@@ -59,7 +60,9 @@ final class ScanTasksOperation extends RequestOperation {
         if (scan.hasMoveId()) {
             long currentMoveId = partition.moveTracker.getMoveId(snapshotId, shard.tenure);
             if (moveId == 0) moveId = currentMoveId;
-            response.setMoveId(moveId).setHasMovedTasks(currentMoveId != moveId);
+            // A partition without tasks can leave memory, with its tracker, between any two scans.
+            boolean hasTasks = TaskStates.LISTABLE.stream().anyMatch(state -> partition.countTasks(state) > 0);
+            response.setMoveId(moveId).setHasMovedTasks(hasTasks && currentMoveId != moveId);
         }
         KeyRow key = scan.hasOrderingKey()
                 ? requireKey(shard.resources.rowKeys.forOrderingKey(

@@ -8,10 +8,9 @@
 **Cause.** Only the native batch checked the limit on headers, and it refuses a key's tasks together. Binary values are
 stored in Base64.
 
-**Fix.** The adapter checks each entry. Binary values still count in Base64, because headers are text that native workers
-read; the error and the manual now say so.
+**Fix.** The adapter checks each entry. A binary value stays in Base64, because headers are text that native workers
+read, but the limit counts its decoded size.
 
-**Cost.** None.
+**Cost.** The stored headers of a task can reach 86 KiB.
 
-**Test.** `SqsMessageTest.failsOnlyTheEntryWhoseAttributesAreTooLarge`. The binary attribute is an expected failure in
-`SqsKnownIssuesTest`.
+**Test.** `SqsMessageTest.failsOnlyTheEntryWhoseAttributesAreTooLarge` and `countsABinaryAttributeByItsDecodedSize`.

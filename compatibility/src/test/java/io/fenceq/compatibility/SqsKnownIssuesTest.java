@@ -1,31 +1,11 @@
 package io.fenceq.compatibility;
 
 import static io.fenceq.store.testing.KnownIssue.expectFailure;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import software.amazon.awssdk.core.SdkBytes;
-import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 
 class SqsKnownIssuesTest extends SqsTestBase {
-    @Test
-    void acceptsABinaryAttributeBelow64KiB() {
-        String url = createQueue("binary");
-        var attribute = MessageAttributeValue.builder()
-                .dataType("Binary")
-                .binaryValue(SdkBytes.fromByteArray(new byte[50_000]))
-                .build();
-        expectFailure(
-                "with binary values in Base64",
-                () -> assertDoesNotThrow(() -> sqs.sendMessage(request -> request.queueUrl(url)
-                        .messageGroupId("a")
-                        .messageDeduplicationId("1")
-                        .messageBody("payout")
-                        .messageAttributes(Map.of("a", attribute)))));
-    }
-
     @Test
     void keepsTheIdempotencyKeyOfAReplayedMessage() {
         String firstKey = sendAndForgetMessage();

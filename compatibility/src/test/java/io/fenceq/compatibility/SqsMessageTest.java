@@ -341,6 +341,52 @@ class SqsMessageTest extends SqsTestBase {
     }
 
     @Test
+    void countsABinaryAttributeByItsDecodedSize() {
+        String url = createQueue("binary-attribute");
+        sendBinaryAttribute(url, 65_000);
+        assertError("InvalidParameterValue", () -> sendBinaryAttribute(url, 65_537));
+
+        assertEquals(
+                SdkBytes.fromByteArray(new byte[65_000]),
+                receiveMessage(url, "payout").messageAttributes().get("a").binaryValue());
+    }
+
+    private void sendBinaryAttribute(String url, int byteCount) {
+        var attribute = MessageAttributeValue.builder()
+                .dataType("Binary")
+                .binaryValue(SdkBytes.fromByteArray(new byte[byteCount]))
+                .build();
+        sqs.sendMessage(request -> request.queueUrl(url)
+                .messageGroupId("a")
+                .messageDeduplicationId("size-" + byteCount)
+                .messageBody("payout")
+                .messageAttributes(Map.of("a", attribute)));
+    }
+
+    /** The deletion removes the record of the send, as a restore does. */
+    @Test
+    void keepsTheIdentityOfAMessageThatIsReplayedWithItsTaskKey() throws Exception {
+        String url = createQueue("replay");
+        String messageId = sendMessage(url, "a", "1", "payout").messageId();
+        String idempotencyKey =
+                receiveMessage(url, "payout").attributesAsStrings().get("FenceqIdempotencyKey");
+        sqs.deleteQueue(request -> request.queueUrl(url));
+        createQueue("replay");
+        for (int count = 0; count < 2; count++)
+            callNativeApi(
+                    "POST",
+                    "/v1/queues/replay.fifo/tasks",
+                    "{'taskKey':'sqs/" + messageId + "/1','orderingKey':'a','payload':'payout'}");
+
+        Message replay = receiveMessage(url, "payout");
+        assertEquals(
+                List.of(messageId, idempotencyKey),
+                List.of(replay.messageId(), replay.attributesAsStrings().get("FenceqIdempotencyKey")));
+        deleteMessage(url, replay);
+        assertEquals(List.of(), drainBodies(url));
+    }
+
+    @Test
     void receivesTasksOfNativeProducers() {
         String url = createQueue("native");
         try (var client = FenceqClient.connect(cluster.getAddress())) {

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,43 @@ class DeduplicationWindowTest {
         assertTrue(enqueueTask("repeat").getDuplicate());
         broker.advanceMillis(1_001);
         assertFalse(enqueueTask("third").getDuplicate());
+    }
+
+    @Test
+    void keepsBothTasksOfARecurringIdInAReplay() {
+        loseTasksOfRecurringId();
+        enqueueTask("first");
+        enqueueTask("second");
+
+        KnownIssue.expectFailure(
+                "the replayed tasks",
+                () -> assertEquals(List.of("first", "second"), broker.drainTasks(), "the replayed tasks"));
+    }
+
+    @Test
+    void keepsBothTasksOfARecurringIdInAReplayWithoutDeduplication() {
+        loseTasksOfRecurringId();
+        broker.enqueueTasks("q", "a", "first", "second");
+
+        assertEquals(List.of("first", "second"), broker.drainTasks());
+    }
+
+    private void loseTasksOfRecurringId() {
+        var backup = broker.takeSnapshot();
+        enqueueTask("first");
+        broker.advanceMillis(300_001);
+        assertFalse(enqueueTask("second").getDuplicate());
+        broker.restoreShards(backup, shard -> true);
+    }
+
+    /** Its duplicate would get the task ID 0. */
+    @Test
+    void opensNoWindowForAScheduledTask() {
+        broker.assertFails(
+                ErrorCode.INVALID_ARGUMENT,
+                "enqueue_task {" + formatTask("first") + " schedule_at: " + broker.getWallMillis() + "}");
+
+        assertFalse(enqueueTask("second").getDuplicate());
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.fenceq.broker.sqs;
 import static io.fenceq.broker.sqs.SqsException.createInvalidParameter;
 import static io.fenceq.broker.sqs.SqsException.quoteText;
 import static io.fenceq.broker.sqs.SqsException.requireParameter;
+import static io.fenceq.core.common.TaskHeaders.TYPE_PREFIX;
+import static io.fenceq.core.common.TaskHeaders.isBinaryType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +32,6 @@ final class MessageContent {
     static final String STRING_TYPE = "String";
 
     private static final String RESERVED_PREFIX = "sqs:";
-    private static final String TYPE_PREFIX = RESERVED_PREFIX + "type:";
     private static final int MAX_ATTRIBUTE_COUNT = 10;
     private static final Pattern NAME_PATTERN =
             Pattern.compile("(?i)(?!aws\\.|amazon\\.|\\.|.*\\.\\.)[a-z0-9_.-]{1,256}(?<!\\.)");
@@ -113,9 +114,9 @@ final class MessageContent {
             // A native producer can set any header, and that must not make the task impossible to receive.
             attributes.put(
                     name,
-                    isBinary(type) && decodeBase64(value) != null
+                    isBinaryType(type) && decodeBase64(value) != null
                             ? new AttributeValue(type, null, value, null, null)
-                            : createTextValue(isBinary(type) ? STRING_TYPE : type, value));
+                            : createTextValue(isBinaryType(type) ? STRING_TYPE : type, value));
         });
         return attributes;
     }
@@ -140,13 +141,13 @@ final class MessageContent {
         if (hasElements(value.stringListValues()) || hasElements(value.binaryListValues())) {
             throw new SqsException(SqsError.UNSUPPORTED_OPERATION, description + " has list values");
         }
-        String text = isBinary(type) ? value.binaryValue() : value.stringValue();
+        String text = isBinaryType(type) ? value.binaryValue() : value.stringValue();
         if (text == null || text.isEmpty() || (value.binaryValue() != null && value.stringValue() != null)) {
-            throw createInvalidParameter(
-                    description + " must have only a non-empty " + (isBinary(type) ? "BinaryValue" : "StringValue"));
+            throw createInvalidParameter(description + " must have only a non-empty "
+                    + (isBinaryType(type) ? "BinaryValue" : "StringValue"));
         }
         checkCharacters(description, text);
-        if (isBinary(type)
+        if (isBinaryType(type)
                 ? decodeBase64(text) == null
                 : type.startsWith("Number") && !NUMBER_PATTERN.matcher(text).matches()) {
             throw createInvalidParameter("the value of " + description + " is not of DataType=" + type);
@@ -156,10 +157,6 @@ final class MessageContent {
 
     private static boolean hasElements(@Nullable List<String> list) {
         return list != null && !list.isEmpty();
-    }
-
-    private static boolean isBinary(String type) {
-        return type.startsWith("Binary");
     }
 
     private static byte @Nullable [] decodeBase64(String text) {

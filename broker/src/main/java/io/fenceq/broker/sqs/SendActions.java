@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fenceq.broker.sqs.QueueConfigs.QueueConfig;
@@ -14,6 +13,7 @@ import io.fenceq.broker.sqs.SqsModel.AttributeValue;
 import io.fenceq.broker.sqs.SqsModel.BatchInput;
 import io.fenceq.broker.sqs.SqsModel.SendEntry;
 import io.fenceq.broker.sqs.SqsModel.SendResult;
+import io.fenceq.core.common.TaskHeaders;
 import io.fenceq.core.gateway.request.RequestValidator;
 import io.fenceq.protocol.v1.Deduplication;
 import io.fenceq.protocol.v1.EnqueueResult;
@@ -145,12 +145,9 @@ final class SendActions {
         MessageContent.writeAttributes(attributes, headers);
         writeSystemAttributes(requireNonNullElse(entry.messageSystemAttributes(), Map.of()), headers);
         // The native batch would refuse the other entries of the group too.
-        int headerBytes = headers.entrySet().stream()
-                .mapToInt(header -> Utf8.encodedLength(header.getKey()) + Utf8.encodedLength(header.getValue()))
-                .sum();
         SqsException.checkRange(
-                "the size of the attributes in bytes, with binary values in Base64",
-                headerBytes,
+                "the size of the attributes in bytes",
+                Math.toIntExact(TaskHeaders.countBytes(headers)),
                 0,
                 RequestValidator.MAX_HEADER_BYTES);
         var task = EnqueueTaskRequest.newBuilder()

@@ -6,6 +6,7 @@ import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.StepKey;
+import io.fenceq.core.common.TaskHeaders;
 import io.fenceq.core.ratelimit.TokenBucket;
 import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -34,11 +35,7 @@ final class FieldChecks {
 
     static void checkHeaders(Map<String, String> headers) {
         checkRange("the number of headers", headers.size(), 0, MAX_HEADERS);
-        long headerBytes = 0;
-        for (Map.Entry<String, String> header : headers.entrySet()) {
-            headerBytes += (long) Utf8.encodedLength(header.getKey()) + Utf8.encodedLength(header.getValue());
-        }
-        checkSize("headers", headerBytes, MAX_HEADER_BYTES);
+        checkSize("headers", TaskHeaders.countBytes(headers), MAX_HEADER_BYTES);
     }
 
     static void checkLabels(Map<String, String> labels) {

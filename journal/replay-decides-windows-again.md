@@ -1,0 +1,14 @@
+# A replay decides deduplication windows again
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Two tasks with one deduplication ID, sent more than a window apart, were replayed after a restore, and the second was discarded. A task that the old cluster had discarded ran.
+
+**Cause.** A window is judged by the time of the enqueue, and a replay does not have the original times.
+
+**No fix is possible for the same requests.** Whether the second task was first sent 1 s or 1 h after the first, the backup and the replay are the same, but the right results differ.
+Ignoring windows during a replay would run every discarded duplicate, and break the window for live producers.
+
+**What works.** The producer knows the first answers. It replays the tasks that were not discarded, without `deduplication`; docs/backup.md says so.
+
+**Test.** `DeduplicationWindowTest.keepsBothTasksOfARecurringIdInAReplayWithoutDeduplication`. `keepsBothTasksOfARecurringIdInAReplay` is the expected failure.

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class InterruptedBackupTest {
     @Test
     void leavesNoPartialFileAfterSigterm(@TempDir Path directory) throws Exception {
-        try (var silentStore = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (var silentStore = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             silentStore.setSoTimeout(100_000);
             Process command = new ProcessBuilder(
                             Path.of(System.getProperty("java.home"), "bin", "java")

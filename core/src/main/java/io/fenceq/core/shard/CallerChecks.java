@@ -1,6 +1,5 @@
 package io.fenceq.core.shard;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.Continuation;
@@ -50,8 +49,8 @@ public final class CallerChecks {
 
     /** A task that finished under 0.4.0 has neither its queue nor its secret, but its workers need their answers. */
     private static boolean mayBeLateReceipt(RequestOperation operation, TaskRow task, long receiptTaskId) {
-        long finishMillis = Iterables.getLast(task.record.history, TaskEvent.getDefaultInstance())
-                .getTime();
+        List<TaskEvent> events = task.record.history;
+        long finishMillis = events.isEmpty() ? 0 : events.get(events.size() - 1).getTime();
         return receiptTaskId == task.record.taskId
                 && operation.shard.context.getWallMillis() - finishMillis <= MAX_RECEIPT_DELAY_MILLIS;
     }

@@ -190,6 +190,8 @@ final class GroupState implements AutoCloseable {
         if (queue.isActiveBufferFull()) {
             var unused = queueRange(); // A failure is recorded in tasks.
             queue.switchBuffers();
+        } else {
+            queue.paceEntry();
         }
         if (System.nanoTime() - lastFlushNanos > MAX_FLUSH_INTERVAL.toNanos() && lastFlush.isDone()) {
             var unused = flushStateLazily(); // A failure is recorded in tasks.

@@ -99,6 +99,14 @@ final class MutationBuffer {
         return byteCount > bytes.length / 8 * 7 || mutationCount > getMutationCapacity() / 8 * 7;
     }
 
+    /** Returns the share of the capacity that remains until {@link #isNearlyFull}. It is positive until then. */
+    double getFreeFraction() {
+        return 1
+                - Math.max(
+                        byteCount / (bytes.length / 8.0 * 7 + 1),
+                        mutationCount / (getMutationCapacity() / 8.0 * 7 + 1));
+    }
+
     /** Returns this buffer if {@code mutations} fit, and otherwise a larger copy. */
     MutationBuffer ensureCapacity(Mutations mutations) {
         int requiredBytes = Math.addExact(byteCount, mutations.getByteCount());

@@ -52,6 +52,7 @@ final class WriteBehindQueue {
     private long consistentIndex;
 
     // Only the apply thread uses these fields.
+    private final ApplyPacer pacer = new ApplyPacer();
     private MutationBuffer activeBuffer;
     private int queuedMutationCount;
     private CompletableFuture<MutationBuffer> spareBuffer;
@@ -165,12 +166,26 @@ final class WriteBehindQueue {
         });
     }
 
+    /** Call it after an entry that has not filled the active buffer. It waits only without a spare buffer. */
+    void paceEntry() {
+        if (hasSpareBuffer()) return;
+        long startNanos = System.nanoTime();
+        long delayNanos = pacer.computeDelayNanos(activeBuffer.getFreeFraction(), startNanos);
+        if (delayNanos == 0) return;
+        spareBuffer
+                .copy()
+                .completeOnTimeout(activeBuffer, delayNanos, TimeUnit.NANOSECONDS)
+                .join();
+        stallNanos.add(System.nanoTime() - startNanos);
+    }
+
     /** Call it after {@link #queueRange}. It waits only if all buffers are full. */
     void switchBuffers() {
         long endPosition = activeBuffer.getEndPosition();
         long startNanos = System.nanoTime();
         MutationBuffer buffer = spareBuffer.join();
         stallNanos.add(System.nanoTime() - startNanos);
+        pacer.startBuffer(System.nanoTime());
         buffer.setFirstPosition(endPosition);
         activeBuffer = buffer;
         queuedMutationCount = 0;

@@ -4,6 +4,7 @@ import static io.fenceq.store.Mutations.NEVER_EXPIRES;
 import static io.fenceq.store.raft.state.TestReplica.SHARD;
 import static io.fenceq.store.raft.state.TestReplica.SMALL_BUDGET_BYTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,12 +12,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +61,35 @@ final class WriteBehindQueueTest {
             }
             assertEquals(
                     LIVE_ROW_COUNT, replica.scanRows(Integer.MAX_VALUE).rows().size());
+        }
+    }
+
+    @Test
+    void delaysAnEntryBeforeTheLastBufferIsFull() throws Exception {
+        try (var resources = new StorageResources(SMALL_BUDGET_BYTES, 1, directory);
+                RowDatabase database = new StateDirectory(directory.resolve("state")).openDatabase(resources)) {
+            Executor stalledWriter = task -> {};
+            var queue = new WriteBehindQueue(
+                    database,
+                    resources,
+                    0,
+                    () -> StatePosition.ZERO,
+                    new BackgroundTasks(),
+                    stalledWriter,
+                    database.getReads(),
+                    metadata -> {});
+            queue.switchBuffers();
+            Thread.sleep(500);
+            Mutations.Builder mutations = new Mutations.Builder();
+            mutations.put(createKey(1), new byte[resources.getBufferBytes() * 3 / 4], NEVER_EXPIRES);
+            queue.appendMutations(SHARD, mutations.build());
+
+            queue.paceEntry();
+
+            Map<String, Long> statistics = new HashMap<>();
+            queue.addStatistics(statistics);
+            assertFalse(queue.isActiveBufferFull());
+            assertTrue(statistics.get("apply_stall_millis_total") > 0);
         }
     }
 

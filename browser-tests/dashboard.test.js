@@ -639,6 +639,20 @@ test("applies the queue prefix that its filter shows", async () => {
   });
 });
 
+test("keeps a token from a dashboard under another path prefix", async (context) => {
+  const authorizations = [];
+  const proxy = await startProxy(cluster.origin, (request) => {
+    if (request.url.includes("/other-cluster/v1/")) authorizations.push(request.headers.authorization);
+  });
+  context.after(proxy.stop);
+  const steps = async (page) => {
+    await page.getByText("healthy").waitFor();
+    await Promise.all([page.waitForResponse(/other-cluster\/v1\//), page.goto(`${proxy.url}other-cluster/`)]);
+    assert.deepEqual([...new Set(authorizations)], [undefined]);
+  };
+  await usePage(cluster.adminToken, steps, proxy.url);
+});
+
 test("marks all data as stale while its broker is dead or frozen", async (context) => {
   let fault;
   const proxy = await startProxy(cluster.origin, () => fault);

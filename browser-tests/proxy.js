@@ -16,7 +16,8 @@ export async function startProxy(brokerOrigin, selectFault) {
     if (fault === "stall") return;
     if (fault === "fail") return sendErrorPage(502);
     const { method, headers } = request;
-    const options = { method, headers, path: request.url.slice(PATH_PREFIX.length), rejectUnauthorized: false };
+    const path = request.url.slice(PATH_PREFIX.length).replace(/^\/other-cluster/, "");
+    const options = { method, headers, path, rejectUnauthorized: false };
     sendRequest(brokerOrigin, options, (upstream) =>
       upstream.pipe(response.writeHead(upstream.statusCode, upstream.headers)),
     )

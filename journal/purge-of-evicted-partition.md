@@ -1,13 +1,13 @@
-# The purge of an empty partition could repeat without end
+# A purge never ended if a partition was not resident
 
-**Found by** the simulation, in the second seed after purges were added to it. Not seen on real processes.
+**Found by** an independent tester (a model).
 
-**How it showed.** With a small row cache, a purge returned page tokens for ever, although its queue was empty.
+**How it showed.** `PurgeQueue` on the 129th queue of a group answered 503 for ever. The fix that made purges complete caused it.
 
-**Cause.** An empty partition can leave memory between two scans. Its new `MoveTracker` then reports a move, which starts another pass.
+**Cause.** The record of moved tasks lived in the partition, which leaves memory after each operation. Every scan reported a move, and the pass began again.
 
-**Fix.** A partition without tasks reports no move.
+**Fix.** The shard keeps that record, for its 256 most recently purged partitions.
 
-**Cost.** None.
+**Cost.** One look-up in a usually empty map per change of state.
 
-**Test.** `PurgeSimulationTest`. It adds purges, their retries and late copies to the random runs without changing the existing seeds. Two checkers had to learn that a purge cancels leased tasks and successors.
+**Test.** `RepairSelectionTest.endsAPurgeWhosePartitionsAreNotResident`.

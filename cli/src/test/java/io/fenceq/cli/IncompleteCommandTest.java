@@ -13,6 +13,7 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.RepairTasksResponse;
@@ -65,6 +66,18 @@ class IncompleteCommandTest {
 
         assertEquals(7, runCommand(request -> Response.newBuilder().setSearchTasks(truncated), "search payout-1"));
         assertTrue(errors.toString().contains("the search timed out"), errors.toString());
+    }
+
+    @Test
+    void namesTheSelectedTaskIfAKeysRepairHasAnUnknownOutcome() throws IOException {
+        var key = OrderingKey.newBuilder()
+                .setCurrentTask(TaskStatus.newBuilder().setQueue("q").setTaskKey("payout-1"));
+        Function<Request, Response.Builder> broker = request -> request.hasGetOrderingKey()
+                ? Response.newBuilder().setGetOrderingKey(key)
+                : Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, "").toBuilder();
+
+        assertEquals(7, runCommand(broker, "key cancel q account --successors release --yes"));
+        assertTrue(errors.toString().contains("taskKey=payout-1 of queue=q"), errors.toString());
     }
 
     @Test

@@ -4,12 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.WriteOperation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -226,6 +231,53 @@ class DataLossTest {
 
         broker.advanceMillis(60_000);
         assertEquals(List.of("later"), broker.drainTasks());
+    }
+
+    @Test
+    void blocksATaskWhoseStepWasInADeletedQueue() {
+        List<WriteOperation> snapshot = takeSnapshotWithStepAndScheduledTask();
+        broker.call("repair_task {queue: 'captures' task_key: 'later' action: CANCEL successors: RELEASE_SUCCESSORS}");
+        broker.call("complete_task {receipt: '" + broker.leaseTask(STEP_KEY).getReceipt()
+                + "' next_step {queue: 'charges' payload: 'step 3'}}");
+        deleteQueue("captures");
+        broker.restoreShards(snapshot, PARTITIONS);
+        broker.enqueueTasks("charges", "account", "refund");
+
+        assertEquals(List.of(), broker.drainTasks());
+        TaskStatus task = broker.getTask("charges", "charge");
+        assertEquals(TaskState.BLOCKED, task.getState());
+        String repair = "repair_task {queue: 'charges' task_key: '" + task.getTaskKey() + "' action: ";
+        broker.assertFails(ErrorCode.TASK_STATE_CONFLICT, repair + "RETRY}");
+        broker.call(repair + "CANCEL successors: RELEASE_SUCCESSORS}");
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void keepsTheLabelsOfAQueueWhoseChangeTheCatalogLost() {
+        broker.createQueue("charges", "");
+        broker.call("update_queue {queue: 'charges' labels {key: 'team' value: 'billing'}}");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.call("update_queue {queue: 'charges' settings {paused: true}}");
+        broker.restoreShards(snapshot, CATALOG);
+
+        assertEquals(
+                Map.of("team", "billing"),
+                broker.call("get_queue {queue: 'charges'}").getGetQueue().getLabelsMap());
+    }
+
+    @Test
+    void abandonsADeletionThatWasUndecidedAtTheLoss() {
+        broker.createQueue("charges", "");
+        long queueId = broker.call("get_queue {queue: 'charges'}").getGetQueue().getQueueId();
+        broker.callOwner(ShardRequest.newBuilder()
+                .addQueueIds(queueId)
+                .setRequest(Request.newBuilder()
+                        .setDeleteQueue(DeleteQueueRequest.newBuilder().setQueue("charges"))));
+        broker.restoreShards(broker.takeSnapshot(), ALL_SHARDS);
+
+        broker.call("get_queue {queue: 'charges'}");
+        broker.enqueueTasks("charges", "account", "charge");
+        assertEquals(List.of("charge"), broker.drainTasks());
     }
 
     private List<WriteOperation> takeSnapshotWithStepAndScheduledTask() {

@@ -28,6 +28,16 @@ class RepairSelectionTest {
     private final SingleBroker broker = new SingleBroker();
 
     @Test
+    void endsAPurgeWhosePartitionsAreNotResident() {
+        for (int index = 0; index < 200; index++)
+            broker.call("create_queue {queue: 'q" + index + "' ordering_group: 'g' partition_count: 2}");
+
+        Response page = broker.call("repair_tasks {queue: 'q199' " + PURGE + "}");
+
+        assertEquals("", page.getRepairTasks().getNextPageToken());
+    }
+
+    @Test
     void listsNoTaskThatContinuedInAnotherQueueDuringTheScan() {
         broker.createQueue("q", "lease_millis: 100");
         broker.createQueue("next", "");

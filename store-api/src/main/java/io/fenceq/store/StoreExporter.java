@@ -25,6 +25,8 @@ public interface StoreExporter extends AutoCloseable {
     /**
      * Passes on the unexpired rows of one state of {@code shard}, each once, and returns the lease of that state. It
      * includes every commit that was confirmed before this exporter was created, and before {@link #getEndOfHistoryMillis}.
+     * If any shard's state has a commit, all have
+     * the commits that were confirmed before that one was sent.
      */
     LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException;
 

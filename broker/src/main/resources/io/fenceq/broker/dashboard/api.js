@@ -1,6 +1,8 @@
 // Calls the HTTP API, by relative URLs so that a proxy can add a path prefix. The token lasts as long as the browser tab.
 
-const TOKEN_ITEM = "fenceq-token";
+// Clusters under different path prefixes of one proxy share the origin, and so the storage.
+export const STORAGE_PREFIX = `fenceq:${new URL(".", import.meta.url).pathname}:`;
+const TOKEN_ITEM = `${STORAGE_PREFIX}token`;
 const TIMEOUT_MILLIS = 15_000;
 export const DATE_RESOLUTION_MILLIS = 1_000;
 

@@ -1,6 +1,6 @@
 // Retries or redrives the tasks of a queue that match an error filter, page by page.
 
-import { getSessionSignal, sendChange } from "./api.js";
+import { getSessionSignal, sendChange, STORAGE_PREFIX } from "./api.js";
 import { createReasonInput, formatFailure, showConfirmation, showFailure, showNotice, showSuccess } from "./dialogs.js";
 import { createButton, createElement, createUserText, formatConstant, formatCount, formatTaskCount } from "./dom.js";
 import { isActionAllowed } from "./scope.js";
@@ -11,7 +11,7 @@ const MAX_PREVIEWED_TASKS = 20_000;
 const MAX_SHOWN_ERRORS = 5;
 const TYPING_PAUSE_MILLIS = 300;
 /** Holds the progress while a repair runs, so that a reload can report it. */
-const PROGRESS_ITEM = "fenceq-repair-progress";
+const PROGRESS_ITEM = `${STORAGE_PREFIX}repair-progress`;
 /** Only the repairs that lose no task. */
 const VERBS_BY_STATE = { blocked: "Retry", deadLettered: "Redrive" };
 

@@ -2,6 +2,7 @@ package io.fenceq.cli.api;
 
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.TaskView;
+import io.fenceq.client.FenceqException;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
@@ -67,8 +68,18 @@ final class RepairOptions {
                 .setExpectedAttempt(task.getAttempt());
         if (task.hasScheduleAt()) repair.setExpectedScheduleAt(task.getScheduleAt());
         if (task.hasOrderingKey()) repair.setOrderingKey(task.getOrderingKey());
-        TaskStatus result =
-                command.sendRequest(Request.newBuilder().setRepairTask(repair)).getRepairTask();
+        TaskStatus result;
+        try {
+            result = command.sendRequest(Request.newBuilder().setRepairTask(repair))
+                    .getRepairTask();
+        } catch (FenceqException failure) {
+            if (failure.isOutcomeUnknown()) {
+                command.printNote(
+                        "The repair may have changed taskKey=" + task.getTaskKey() + " of queue=" + task.getQueue()
+                                + ". Check it with `task show`, and repeat the repair only with a `task` command: a `key` command would select the next task.");
+            }
+            throw failure;
+        }
         return command.printResult(
                 result, "Task " + task.getTaskKey() + " is " + TaskView.formatConstant(result.getState()) + ".");
     }

@@ -98,6 +98,7 @@ abstract class TaskRepairCommand extends QueueCommand.NamedQueueCommand {
             if (!tasks.isEmpty()) printResults(tasks, TaskView::printTasks);
         });
         printNote("Matching tasks: " + matchCount + ". Nothing was changed.");
+        if (matchCount > 0) printNote("To repair no other task, add --request-id " + selection.getRequestId());
         return ExitStatus.SUCCESS;
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record StepKey(String queue, int step, String originQueue, String originTaskKey) {
     private static final String PREFIX = "fenceq:";
     private static final Pattern PATTERN =
-            Pattern.compile(PREFIX + "([^/]{1,255})/step-([1-9][0-9]{0,8})/([^/]{1,255})/(.+)", Pattern.DOTALL);
+            Pattern.compile(PREFIX + "([^/]{1,255})/step-([1-9][0-9]{0,8})/([\\w.:-]{1,255})/(.+)", Pattern.DOTALL);
 
     /** Returns null unless {@code taskKey} has the form of a step's key. */
     public static @Nullable StepKey parse(String taskKey) {

@@ -16,7 +16,7 @@ import java.util.NavigableMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exports each shard in one read-only transaction: its row tables, overlaid with its logged commits. */
+/** Exports all shards in one read-only transaction: their row tables, overlaid with their logged commits. */
 public final class PostgresExporter implements StoreExporter {
     /** A row can be as large as a task. */
     private static final int FETCH_ROW_COUNT = 128;
@@ -90,7 +90,6 @@ public final class PostgresExporter implements StoreExporter {
                     }
                 }
             }
-            connection.commit();
             for (Map.Entry<byte[], RowChange> change : changesByKey.entrySet()) {
                 byte[] value = change.getValue().copyValue(lease.shardTimeMillis());
                 if (value != null)

@@ -31,6 +31,14 @@ class PostgresStoreConformanceTest extends StoreConformanceSuite {
     }
 
     @Test
+    void exportsAllShardsAsOfOneInstant() throws Exception {
+        try (var store = new BlockingStore(connect(), getStoreThread())) {
+            new ExporterConformance(store)
+                    .checkExportsOneInstant(() -> new PostgresExporter(DatabaseUrl.parse(server.getUrl("postgres"))));
+        }
+    }
+
+    @Test
     void exportsOneStateOfShardWhileItChanges() throws Exception {
         try (var store = new BlockingStore(connect(), getStoreThread())) {
             new ExporterConformance(store)

@@ -28,6 +28,15 @@ class RaftStoreConformanceTest extends StoreConformanceSuite {
     }
 
     @Test
+    void exportsAllShardsAsOfOneInstant() throws Exception {
+        try (var store = new BlockingStore(connect(), getStoreThread())) {
+            new ExporterConformance(store)
+                    .checkExportsOneInstant(
+                            () -> new RaftStoreExporter(TransportSecurity.PLAINTEXT, cluster.getAddresses()));
+        }
+    }
+
+    @Test
     void exportsOneStateOfShardWhileItChanges() throws Exception {
         try (var store = new BlockingStore(connect(), getStoreThread())) {
             new ExporterConformance(store)

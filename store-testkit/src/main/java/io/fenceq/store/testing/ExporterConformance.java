@@ -9,13 +9,20 @@ import io.fenceq.store.Mutations;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The contract of {@link StoreExporter}. It uses a shard that {@link StoreConformanceSuite} leaves alone. */
+/** The contract of {@link StoreExporter}. It uses shards that {@link StoreConformanceSuite} leaves alone. */
 public final class ExporterConformance {
     private static final int SHARD = StoreConformanceSuite.MIN_SHARD_COUNT - 1;
     private static final long OWNER = 5;
@@ -59,6 +66,49 @@ public final class ExporterConformance {
             assertEquals(expected, actual);
             assertTrue(sequence > expectedSequence + 1, "expected several chunks");
         }
+    }
+
+    /** Commits to three shards in turn, so a consistent export has sequences that fall along the list, by at most 1 in all. */
+    public void checkExportsOneInstant(Callable<StoreExporter> exporters) throws Exception {
+        List<Integer> shards = List.of(SHARD - 3, SHARD - 2, SHARD - 1);
+        for (int shard : shards) store.write(new WriteOperation.AcquireLease(shard, OWNER, 0, "owner", 1));
+        var isStopped = new AtomicBoolean();
+        var rounds = new Semaphore(0);
+        var writer = new FutureTask<>(() -> {
+            long count = 0;
+            while (!isStopped.get()) {
+                count++;
+                for (int shard : shards) {
+                    var commit =
+                            new WriteOperation.Commit(shard, OWNER, 1, count, count, new Mutations.Builder().build());
+                    assertEquals(new WriteResult.Committed(count), store.write(commit));
+                }
+                rounds.release();
+            }
+            return count;
+        });
+        new Thread(writer).start();
+        try {
+            for (int round = 0; round < 10; round++) {
+                List<Long> sequences = new ArrayList<>();
+                try (StoreExporter exporter = exporters.call()) {
+                    for (int shard : shards) {
+                        sequences.add(exporter.exportShard(shard, chunk -> {}).lastSequence());
+                        rounds.drainPermits();
+                        assertTrue(rounds.tryAcquire(2, 1, TimeUnit.MINUTES), "the commits have stopped");
+                    }
+                }
+                assertTrue(
+                        sequences.equals(sequences.stream()
+                                        .sorted(Comparator.reverseOrder())
+                                        .toList())
+                                && sequences.get(0) - sequences.get(shards.size() - 1) <= 1,
+                        "shards of different instants: " + sequences);
+            }
+        } finally {
+            isStopped.set(true);
+        }
+        assertTrue(writer.get() > 0, "no commit ran beside the exports");
     }
 
     /** Rewrites the rows from {@code firstIndex}, in all three key ranges. Some are deleted, and some have expired. */

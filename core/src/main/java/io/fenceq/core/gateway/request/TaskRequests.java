@@ -31,10 +31,12 @@ public final class TaskRequests {
     /** Sends {@code request} to the partition of {@code orderingKey}, or of {@code taskKey} if the former is empty. */
     public void routeByKey(Call call, Request request, String queue, String orderingKey, String taskKey) {
         StepKey stepKey = StepKey.parse(queue, taskKey);
-        if (stepKey != null) {
-            routeToStep(call, request, orderingKey, stepKey);
-            return;
-        }
+        if (stepKey == null) routeToRow(call, request, queue, orderingKey, taskKey, /* isEnqueuedTaskKey= */ false);
+        else routeToStep(call, request, orderingKey, stepKey);
+    }
+
+    private void routeToRow(
+            Call call, Request request, String queue, String orderingKey, String taskKey, boolean isEnqueuedTaskKey) {
         directory.resolve(
                 call,
                 queue,
@@ -45,8 +47,9 @@ public final class TaskRequests {
                         route.addQueueTo(ShardRequest.newBuilder())
                                 .setShard(selectShard(route, request, orderingKey.isEmpty() ? taskKey : orderingKey))
                                 .addCallIds(call.id)
+                                .setIsEnqueuedTaskKey(isEnqueuedTaskKey)
                                 .setRequest(request),
-                        () -> routeByKey(call, request, queue, orderingKey, taskKey),
+                        () -> routeToRow(call, request, queue, orderingKey, taskKey, isEnqueuedTaskKey),
                         response -> {
                             long partition =
                                     Integer.toUnsignedLong(request.getGetTask().getPartition());
@@ -66,17 +69,33 @@ public final class TaskRequests {
 
     /** The row of a later step is that of its task's enqueue. Whether that task's queue exists is not the caller's to know. */
     private void routeToStep(Call call, Request request, String orderingKey, StepKey stepKey) {
-        Call part = call.createPart(response -> {
+        Runnable failNotFound = () -> call.fail(
+                ErrorCode.TASK_NOT_FOUND,
+                "taskKey=" + stepKey.format() + " with orderingKey=" + orderingKey + " is not in queue="
+                        + stepKey.queue());
+        Runnable routeToEnqueuedTask = () -> routeToRow(
+                createLookUp(call, failNotFound),
+                request,
+                stepKey.queue(),
+                orderingKey,
+                stepKey.format(),
+                /* isEnqueuedTaskKey= */ true);
+        routeToRow(
+                createLookUp(call, routeToEnqueuedTask),
+                request,
+                stepKey.originQueue(),
+                orderingKey,
+                stepKey.originTaskKey(),
+                /* isEnqueuedTaskKey= */ false);
+    }
+
+    private static Call createLookUp(Call call, Runnable onNotFound) {
+        return call.createPart(response -> {
             switch (response.getProblem().getCode()) {
-                case QUEUE_NOT_FOUND, TASK_NOT_FOUND ->
-                    call.fail(
-                            ErrorCode.TASK_NOT_FOUND,
-                            "taskKey=" + stepKey.format() + " with orderingKey=" + orderingKey + " is not in queue="
-                                    + stepKey.queue());
+                case QUEUE_NOT_FOUND, TASK_NOT_FOUND -> onNotFound.run();
                 default -> call.reply(response);
             }
         });
-        routeByKey(part, request, stepKey.originQueue(), orderingKey, stepKey.originTaskKey());
     }
 
     public void updateOrderingKey(Call call, Request request) {

@@ -186,6 +186,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     private static boolean isConditionalRepair(ShardRequest request) {
         RepairTaskRequest repair = request.getRequest().getRepairTask();
         return request.hasSelection()
+                || (request.getIsEnqueuedTaskKey() && request.getRequest().hasRepairTask())
                 || repair.hasExpectedAttempt()
                 || repair.hasExpectedScheduleAt()
                 || repair.hasExpectedSuccessorCount()

@@ -208,8 +208,7 @@ public final class TaskLifecycle implements DeadlineHandler {
                 .setQueue(step.getQueue())
                 .setContentDigest(rowKeys.digestContent("", step.getPayload()))
                 .build();
-        record.continuations = Stream.concat(record.continuations.stream(), Stream.of(continuation))
-                .toList();
+        addContinuation(record, continuation);
         events.addEvent(task, TaskEvent.Type.CONTINUED, step.getQueue());
         moveToPartition(task, target);
         record.outcome = Outcome.CLOSED;
@@ -227,6 +226,29 @@ public final class TaskLifecycle implements DeadlineHandler {
         makeRunnable(task, toRetryDeadline(task, step.getDelayMillis()));
         storage.tenure.recordCompletion();
         storage.context.metrics.increment(Counter.CONTINUED_STEPS);
+    }
+
+    /** The task's step has ended in a lost commit, and its queue is deleted. The task returns to its first queue, for an operator to decide. */
+    public void blockLostStep(Operation operation, TaskRow task) {
+        if (!requireKey(operation, task)) return;
+        TaskState state = task.getState() == TaskState.DEAD_LETTERED ? TaskState.DEAD_LETTERED : TaskState.BLOCKED;
+        QueuePartition origin = partitions.getOriginPartition(task);
+        events.addEvent(
+                task,
+                TaskEvent.Type.BLOCKED,
+                "the store has lost what followed the step in the deleted queue="
+                        + partitions.getPartition(task).getQueueName());
+        addContinuation(
+                task.record,
+                Continuation.newBuilder().setQueue(origin.getQueueName()).build());
+        moveToPartition(task, origin);
+        task.record.outcome = Outcome.CLOSED;
+        setState(task, state, 0);
+    }
+
+    private static void addContinuation(MutableTaskRecord record, Continuation continuation) {
+        record.continuations = Stream.concat(record.continuations.stream(), Stream.of(continuation))
+                .toList();
     }
 
     public void failAttempt(Operation operation, TaskRow task, FailTaskRequest request) {
@@ -515,7 +537,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         boolean isNewTask = previousState == TaskState.TASK_STATE_UNSPECIFIED && task.record.getStep() == 1;
         if (!isNewTask && !task.isRetired() && (state != previousState || task.isScheduled())) {
             task.record.stateChangeId = storage.tenure.getTaskIdLimit();
-            partition.moveTracker.recordMove(task.record.getEntryId());
+            partitions.moveTracker.recordMove(partition.getQueueId(), task.record.getEntryId());
         }
         switch (state) {
             case READY -> task.isInIndexWindow = partition.readyTasks.addTask(task.getPointer());

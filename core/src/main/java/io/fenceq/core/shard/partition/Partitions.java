@@ -22,6 +22,7 @@ public final class Partitions {
     }
 
     public final ResidentPartitions resident;
+    public final MoveTracker moveTracker = new MoveTracker();
     final ShardStorage storage;
     final PartitionResources resources;
     final PartitionOperations operations;

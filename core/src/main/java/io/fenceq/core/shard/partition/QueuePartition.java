@@ -29,7 +29,6 @@ public final class QueuePartition extends Row {
     public final ReadyTasks readyTasks;
     public final SharedDelay sharedDelay = new SharedDelay(this);
     public final PrepaidHandOuts prepaidHandOuts = new PrepaidHandOuts();
-    public final MoveTracker moveTracker = new MoveTracker();
 
     final Partitions partitions;
 

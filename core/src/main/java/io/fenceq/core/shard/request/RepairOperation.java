@@ -13,6 +13,7 @@ import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SuccessorAction;
@@ -105,6 +106,9 @@ final class RepairOperation extends TaskKeyOperation {
                 && !task.isRetired()
                 && !repair.getOrderingKey().equals(task.record.orderingKey)) {
             return "it does not have orderingKey=" + repair.getOrderingKey();
+        }
+        if (task.hasLostStep() && repair.getAction() != RepairAction.CANCEL) {
+            return "the store has lost its next step; enqueue what remains to be done, and cancel it";
         }
         return switch (repair.getAction()) {
             case RETRY ->

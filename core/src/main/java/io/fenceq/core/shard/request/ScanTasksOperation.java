@@ -15,7 +15,6 @@ import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
-import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListTasksResponse;
 import io.fenceq.protocol.v1.Response;
@@ -58,11 +57,10 @@ final class ScanTasksOperation extends RequestOperation {
         if (partition == null) return;
         ShardResponse.Builder response = ShardResponse.newBuilder().setSnapshotId(snapshotId);
         if (scan.hasMoveId()) {
-            long currentMoveId = partition.moveTracker.getMoveId(snapshotId, shard.tenure);
+            long currentMoveId =
+                    shard.partitions.moveTracker.getMoveId(partition.getQueueId(), snapshotId, shard.tenure);
             if (moveId == 0) moveId = currentMoveId;
-            // A partition without tasks can leave memory, with its tracker, between any two scans.
-            boolean hasTasks = TaskStates.LISTABLE.stream().anyMatch(state -> partition.countTasks(state) > 0);
-            response.setMoveId(moveId).setHasMovedTasks(hasTasks && currentMoveId != moveId);
+            response.setMoveId(moveId).setHasMovedTasks(currentMoveId != moveId);
         }
         KeyRow key = scan.hasOrderingKey()
                 ? requireKey(shard.resources.rowKeys.forOrderingKey(

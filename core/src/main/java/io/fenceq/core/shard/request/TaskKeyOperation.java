@@ -27,7 +27,7 @@ abstract class TaskKeyOperation extends RequestOperation {
             String taskKey) {
         super(shard, request, responder);
         this.taskKey = taskKey;
-        stepKey = StepKey.parse(queue, taskKey);
+        stepKey = request.getIsEnqueuedTaskKey() ? null : StepKey.parse(queue, taskKey);
     }
 
     abstract void runOnTask(QueuePartition partition, TaskRow task);

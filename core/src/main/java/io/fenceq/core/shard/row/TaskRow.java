@@ -3,6 +3,7 @@ package io.fenceq.core.shard.row;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.fenceq.core.common.HeapSizes;
@@ -127,6 +128,12 @@ public final class TaskRow extends Row {
     }
 
     /** Returns whether the task has begun the step that {@code stepKey} names. */
+    /** See {@code TaskLifecycle.blockLostStep}. */
+    public boolean hasLostStep() {
+        return !record.continuations.isEmpty()
+                && Iterables.getLast(record.continuations).getAttempt() == 0;
+    }
+
     public boolean hasStep(StepKey stepKey) {
         int index = stepKey.step() - 2;
         return index >= 0

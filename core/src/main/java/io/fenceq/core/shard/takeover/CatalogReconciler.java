@@ -39,6 +39,12 @@ final class CatalogReconciler {
 
     private static final int MAX_REPLAY_QUEUES = 16;
 
+    /** Null is an absent row. */
+    private interface RowUpdate<M> {
+        @Nullable
+        M computeValue(@Nullable M stored);
+    }
+
     private final Shard shard;
     private final ForeignShardReader reader;
     private final Runnable onEnd;
@@ -74,20 +80,24 @@ final class CatalogReconciler {
     }
 
     private void adoptQueues(List<QueueCopy> queues) {
-        List<QueueCopy> newerQueues =
-                queues.stream().filter(queue -> !queue.isInCatalog()).toList();
-        ReconciliationSteps.runAll(shard, newerQueues, this::adoptQueue, () -> {
+        List<QueueCopy> changedQueues = queues.stream()
+                .filter(queue -> !queue.isInCatalog() || queue.isDeleting())
+                .toList();
+        ReconciliationSteps.runAll(shard, changedQueues, this::adoptQueue, () -> {
             if (isScanOutdated) new CatalogReconciler(shard, onEnd).start();
             else deleteOtherQueues(queues);
         });
     }
 
     private void adoptQueue(QueueCopy queue, Runnable onStored) {
-        byte[] descriptorKey = RowKeys.forPartition(queue.queueId(), RowKeys.DESCRIPTOR_SUFFIX);
+        byte[] descriptorKey = queue.isInCatalog()
+                ? RowKeys.forName(RowKeys.QUEUE_NAME, queue.name()).toByteArray()
+                : RowKeys.forPartition(queue.queueId(), RowKeys.DESCRIPTOR_SUFFIX);
         reader.readRows(queue.shard(), List.of(descriptorKey), result -> {
             byte[] value = result.values().get(0);
             if (value != null) {
-                storeQueue(queue.name(), RowValues.parseValue(QueueDescriptor.parser(), value), onStored);
+                QueueDescriptor latest = RowValues.parseValue(QueueDescriptor.parser(), value);
+                updateQueue(queue.name(), stored -> mergeQueue(latest, stored), onStored);
             } else {
                 // A gateway has finished the queue's deletion since the scan.
                 isScanOutdated = true;
@@ -96,11 +106,23 @@ final class CatalogReconciler {
         });
     }
 
+    /** Only the catalog has labels. A deletion that has left no tombstone may have been refused, for tasks that are now lost. */
+    private static QueueDescriptor mergeQueue(QueueDescriptor latest, @Nullable QueueDescriptor stored) {
+        QueueDescriptor.Builder queue = latest.toBuilder();
+        if (stored != null && stored.getQueueId() == latest.getQueueId()) queue.putAllLabels(stored.getLabelsMap());
+        if (latest.getStatus() == QueueDescriptor.Status.DELETING)
+            queue.setStatus(QueueDescriptor.Status.ACTIVE).setVersion(latest.getVersion() + 1);
+        return queue.build();
+    }
+
     private void deleteOtherQueues(List<QueueCopy> queues) {
         Set<String> deletedNames = Sets.newTreeSet(merge.getStoredQueueNames());
         for (QueueCopy queue : queues) deletedNames.remove(queue.name());
         ReconciliationSteps.runAll(
-                shard, deletedNames, (name, onStored) -> storeQueue(name, null, onStored), () -> rebuildGroups(queues));
+                shard,
+                deletedNames,
+                (name, onStored) -> updateQueue(name, stored -> null, onStored),
+                () -> rebuildGroups(queues));
     }
 
     private void rebuildGroups(List<QueueCopy> queues) {
@@ -183,18 +205,23 @@ final class CatalogReconciler {
                 : List.of();
     }
 
-    private void storeQueue(String name, @Nullable QueueDescriptor queue, Runnable onStored) {
-        storeRow(RowKeys.forName(RowKeys.QUEUE_NAME, name), QueueDescriptor.parser(), queue, onStored);
+    private void updateQueue(String name, RowUpdate<QueueDescriptor> update, Runnable onStored) {
+        updateRow(RowKeys.forName(RowKeys.QUEUE_NAME, name), QueueDescriptor.parser(), update, onStored);
     }
 
-    /** Calls {@code onStored} once the change is in the open batch. A null {@code value} deletes the row. */
     private <M extends Message> void storeRow(ByteString key, Parser<M> parser, @Nullable M value, Runnable onStored) {
+        updateRow(key, parser, stored -> value, onStored);
+    }
+
+    /** Calls {@code onStored} once the change is in the open batch. */
+    private <M extends Message> void updateRow(
+            ByteString key, Parser<M> parser, RowUpdate<M> update, Runnable onStored) {
         shard.operations.execute(new Operation(shard.operations) {
             @Override
             public void run() {
                 MessageRow<M> row = requireMessage(key, parser);
                 if (isWaiting()) return;
-                row.setValue(value);
+                row.setValue(update.computeValue(row.getValue()));
                 onStored.run();
             }
         });

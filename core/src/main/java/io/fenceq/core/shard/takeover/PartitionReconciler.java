@@ -66,7 +66,7 @@ final class PartitionReconciler {
         });
     }
 
-    /** Only an empty queue can be deleted, so the lost commits had finished its tasks. They must release their keys. */
+    /** Only an empty queue can be deleted, so the lost commits had finished its own tasks, which must release their keys. The steps of other queues' tasks may have continued. */
     private void deletePartition(QueuePartition partition, Runnable onDeleted) {
         // Successors come first, so that no task becomes current only to be cancelled.
         for (TaskState state : TaskStates.LISTABLE) {
@@ -116,9 +116,12 @@ final class PartitionReconciler {
             public void run() {
                 TaskRow task = requireTask(IndexPages.parsePointer(indexRow).getTaskRow());
                 if (isWaiting()) return;
-                if (task.record.queueId == queueId || task.record.originQueueId == queueId) {
+                if (task.record.getOriginQueueId() == queueId) {
                     if (!shard.lifecycle.requireKeyRelease(this, task)) return;
                     shard.lifecycle.cancelTask(task, CANCELLATION_REASON, DataLossMarker.OWNER_NAME);
+                } else if (task.record.queueId == queueId && !task.isRetired()) {
+                    shard.lifecycle.blockLostStep(this, task);
+                    if (isWaiting()) return;
                 }
                 onCancelled.run();
             }

@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.raft.client.AdminConnection.Request;
@@ -17,14 +20,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
-/** Exports shards from one snapshot per group. The leaders take all of them when the first shard is exported. */
+/** Exports shards from one snapshot per group. The leaders take all of them in one pause of their writes. */
 public final class RaftStoreExporter implements StoreExporter {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
     /** Well below the time after which a node releases an unused snapshot. */
     private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(30);
 
+    /** Each failed try can delay the store's writes by a second. */
+    private static final int MAX_SNAPSHOT_TRIES = 5;
+
+    private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(3);
     private static final String CLIENT_NAME = "backup";
 
     private record GroupId(int setIndex, int group) {}
@@ -62,11 +72,11 @@ public final class RaftStoreExporter implements StoreExporter {
     @Override
     public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException {
         if (exportsByGroup.isEmpty()) {
-            for (int otherShard = 0; otherShard < getShardCount(); otherShard++) openExport(otherShard);
+            openExports();
             checkBinding();
             keepAliveNanos = System.nanoTime();
         }
-        Export export = openExport(shard);
+        Export export = requireNonNull(exportsByGroup.get(getGroupId(shard)));
         byte[] nextKey = {};
         while (true) {
             keepExportsAlive();
@@ -86,7 +96,8 @@ public final class RaftStoreExporter implements StoreExporter {
         long clusterId = ShardedStore.computeClusterId(
                 sets.stream().map(ClusterDescription::layout).toList());
         for (ClusterDescription set : sets) {
-            Export export = openExport(set, 0, ReplicaSet.IDENTITY_SHARD);
+            Export export = requireNonNull(
+                    exportsByGroup.get(new GroupId(set.replicaSet().index(), 0)));
             LeaseRecord lease =
                     readChunk(export, ReplicaSet.IDENTITY_SHARD, new byte[0]).lease();
             if (ShardedStore.isBoundToOtherSets(lease, clusterId))
@@ -113,25 +124,69 @@ public final class RaftStoreExporter implements StoreExporter {
         return StoreAdmin.retryCall(TIMEOUT, () -> sendRequest(export.node(), request));
     }
 
-    private Export openExport(int shard) throws IOException, InterruptedException {
-        ClusterDescription set = sets.get(sets.get(0).replicaSet().getSetIndex(shard));
-        return openExport(set, set.layout().getGroup(shard), shard);
+    private GroupId getGroupId(int shard) {
+        int setIndex = sets.get(0).replicaSet().getSetIndex(shard);
+        return new GroupId(setIndex, sets.get(setIndex).layout().getGroup(shard));
     }
 
-    private Export openExport(ClusterDescription set, int group, int shard) throws IOException, InterruptedException {
-        var id = new GroupId(set.replicaSet().index(), group);
-        Export export = exportsByGroup.get(id);
-        if (export != null) return export;
-        Request<Long> request =
-                new Request<>(Messages.OPEN_EXPORT, body -> body.writeInt(group), ByteBuf::readLong, TIMEOUT);
-        export = StoreAdmin.retryCall(
-                TIMEOUT,
-                () -> StoreAdmin.getFirstResult(set.replicaAddresses(), address -> {
-                    var node = new NodeId(address, set.layout().clusterId());
-                    return sendRequest(node, request).thenApply(exportId -> new Export(node, group, exportId, shard));
-                }));
-        exportsByGroup.put(id, export);
-        return export;
+    private void openExports() throws IOException, InterruptedException {
+        Map<GroupId, Integer> firstShardsByGroup = new HashMap<>();
+        for (int shard = 0; shard < getShardCount(); shard++) firstShardsByGroup.putIfAbsent(getGroupId(shard), shard);
+        for (int index = 0; index < sets.size(); index++)
+            firstShardsByGroup.putIfAbsent(new GroupId(index, 0), ReplicaSet.IDENTITY_SHARD);
+        for (int tryCount = 1; exportsByGroup.isEmpty(); tryCount++) {
+            // No group is paused until all have a leader, and a connection to it.
+            Map<GroupId, NodeId> leadersByGroup = new HashMap<>();
+            for (GroupId id : firstShardsByGroup.keySet()) leadersByGroup.put(id, findLeader(id));
+            long pauseId = ThreadLocalRandom.current().nextLong() | 1;
+            try {
+                var unused = callLeaders(
+                        leadersByGroup, id -> createRequest(Messages.PAUSE_WRITES, id, pauseId, body -> true));
+                callLeaders(leadersByGroup, id -> createRequest(Messages.OPEN_EXPORT, id, pauseId, ByteBuf::readLong))
+                        .forEach((id, exportId) -> exportsByGroup.put(
+                                id,
+                                new Export(
+                                        requireNonNull(leadersByGroup.get(id)),
+                                        id.group(),
+                                        exportId,
+                                        requireNonNull(firstShardsByGroup.get(id)))));
+            } catch (ExecutionException e) {
+                if (tryCount == MAX_SNAPSHOT_TRIES)
+                    throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+                Thread.sleep(SNAPSHOT_RETRY_DELAY.toMillis());
+            }
+        }
+    }
+
+    private NodeId findLeader(GroupId id) throws IOException, InterruptedException {
+        ClusterDescription set = sets.get(id.setIndex());
+        try {
+            return StoreAdmin.retryCall(
+                    TIMEOUT,
+                    () -> StoreAdmin.getFirstResult(set.replicaAddresses(), address -> {
+                        var node = new NodeId(address, set.layout().clusterId());
+                        return sendRequest(node, createRequest(Messages.PAUSE_WRITES, id, 0, body -> node));
+                    }));
+        } catch (IOException e) {
+            throw new IOException(
+                    "group " + id.group() + " of replica set " + id.setIndex()
+                            + " has no leader of release 0.4.1 or later: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private static <T> Request<T> createRequest(byte type, GroupId id, long pauseId, Function<ByteBuf, T> decoder) {
+        return new Request<>(type, body -> body.writeInt(id.group()).writeLong(pauseId), decoder, TIMEOUT);
+    }
+
+    private <T> Map<GroupId, T> callLeaders(Map<GroupId, NodeId> leadersByGroup, Function<GroupId, Request<T>> requests)
+            throws ExecutionException, InterruptedException {
+        Map<GroupId, CompletableFuture<T>> callsByGroup = new HashMap<>();
+        leadersByGroup.forEach((id, node) -> callsByGroup.put(id, sendRequest(node, requests.apply(id))));
+        Map<GroupId, T> resultsByGroup = new HashMap<>();
+        for (var call : callsByGroup.entrySet())
+            resultsByGroup.put(call.getKey(), call.getValue().get());
+        return resultsByGroup;
     }
 
     private <T> CompletableFuture<T> sendRequest(NodeId node, Request<T> request) {

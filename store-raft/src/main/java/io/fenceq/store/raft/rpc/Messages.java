@@ -35,7 +35,16 @@ public final class Messages {
     /** Request to a leader: a group index (4 bytes). The reply is a log index and each replica's checksum there. */
     public static final byte COMPARE_CHECKSUMS = 9;
 
-    /** Request to a leader: a group index (4 bytes). The reply is the ID (8 bytes) of a new snapshot of the group. */
+    /**
+     * Request to a leader: a group index (4 bytes) and a pause ID (8). It defers the group's writes until {@link #OPEN_EXPORT}, for
+     * at most 1 s. The ID 0 defers nothing. The reply is empty.
+     */
+    public static final byte PAUSE_WRITES = 30;
+
+    /**
+     * Request to a leader: a group index (4 bytes), and from 0.4.1 on the ID (8) of a pause that must not have ended. The reply is the
+     * ID (8 bytes) of a new snapshot of the group.
+     */
     public static final byte OPEN_EXPORT = 10;
 
     /** Request: a group index (4 bytes), an export ID (8), a shard (4) and the first key. The reply is an ExportChunk. */

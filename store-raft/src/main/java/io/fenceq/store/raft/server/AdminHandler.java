@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;
 
 /** Serves the requests of tools, and of clients that do not know the cluster ID yet. */
-record AdminHandler(StoreHost host, List<GroupReplica> groups) {
+record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exports) {
     private static final Logger AUDIT_LOG = LoggerFactory.getLogger("io.fenceq.audit");
 
     /** @throws IllegalArgumentException if the request is invalid */
@@ -65,19 +65,20 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups) {
                         requestId,
                         GroupReplica.readGroup(body, groups).log().compareChecksums(),
                         AdminHandler::encodeChecksums);
+            case Messages.PAUSE_WRITES ->
+                replyWhenDone(connection, requestId, exports.pauseWrites(body), (result, output) -> {});
             case Messages.OPEN_EXPORT ->
                 replyWhenDone(
                         connection,
                         requestId,
-                        new ExportHandler(host, groups).openExport(body).whenComplete((exportId, failure) -> {
+                        exports.openExport(body).whenComplete((exportId, failure) -> {
                             // A backup asks every replica, and only the leader exports.
                             if (failure == null)
                                 startAuditRecord(connection, "exportData", null).log("Operator action");
                         }),
                         (exportId, output) -> output.writeLong(exportId));
             case Messages.READ_EXPORT ->
-                replyWhenDone(
-                        connection, requestId, new ExportHandler(host, groups).readChunk(body), ExportChunk::encode);
+                replyWhenDone(connection, requestId, exports.readChunk(body), ExportChunk::encode);
             case Messages.RECOVER_MAJORITY -> {
                 boolean isLossAccepted = body.readBoolean();
                 checkArgument(

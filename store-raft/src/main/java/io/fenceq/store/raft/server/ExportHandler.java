@@ -16,11 +16,24 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the requests of a backup. An invalid request throws {@link IllegalArgumentException}. */
-record ExportHandler(StoreHost host, List<GroupReplica> groups) {
+record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses pauses) {
+    CompletableFuture<Boolean> pauseWrites(ByteBuf request) {
+        GroupReplica group = GroupReplica.readGroup(request, groups);
+        long pauseId = request.readLong();
+        if (!group.log().isLeader()) return CompletableFuture.failedFuture(new IOException("not the leader"));
+        if (pauseId != 0 && !pauses.startPause(group, pauseId))
+            return CompletableFuture.failedFuture(new IOException("another backup is taking its snapshots"));
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** An empty write triggers the snapshot in an idle group, and proves that no newer leader has confirmed a write. */
     CompletableFuture<Long> openExport(ByteBuf request) {
         GroupReplica group = GroupReplica.readGroup(request, groups);
         if (!group.log().isLeader()) return CompletableFuture.failedFuture(new IOException("not the leader"));
+        long pauseId = request.isReadable() ? request.readLong() : 0;
+        if (pauseId != 0 && !pauses.isPaused(group, pauseId))
+            return CompletableFuture.failedFuture(
+                    new IOException("the leaders did not take their snapshots within the same second"));
         CompletableFuture<Long> exportId =
                 host.getExports(groups.indexOf(group)).openExport();
         CompletableFuture<Boolean> applied = new CompletableFuture<>();
@@ -37,6 +50,8 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups) {
                 applied.completeExceptionally(new IOException(failure.name()));
             }
         });
+        // The deferred writes follow the empty one in the log, so the snapshot lacks them.
+        pauses.endPause(group, pauseId);
         return applied.thenCompose(unused -> exportId);
     }
 

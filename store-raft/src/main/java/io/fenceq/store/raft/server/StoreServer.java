@@ -57,8 +57,9 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         this.security = security;
         this.host = host;
         this.groups = groups;
-        writeHandler = new WriteHandler(eventLoop, writeTimeouts);
-        adminHandler = new AdminHandler(host, groups);
+        var pauses = new WritePauses(eventLoop);
+        writeHandler = new WriteHandler(eventLoop, writeTimeouts, pauses);
+        adminHandler = new AdminHandler(host, groups, new ExportHandler(host, groups, pauses));
         state = readState();
         groups.forEach(group -> group.log().addLeadershipListener(this::scheduleRefresh));
         timers = List.of(

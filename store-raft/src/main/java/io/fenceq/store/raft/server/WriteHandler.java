@@ -29,8 +29,10 @@ final class WriteHandler {
     };
 
     private final TimeoutInjector timeoutInjector;
+    private final WritePauses pauses;
 
-    WriteHandler(EventLoop eventLoop, WriteTimeouts timeouts) {
+    WriteHandler(EventLoop eventLoop, WriteTimeouts timeouts, WritePauses pauses) {
+        this.pauses = pauses;
         timeoutInjector = new TimeoutInjector(timeouts, eventLoop);
     }
 
@@ -47,11 +49,15 @@ final class WriteHandler {
             // A late proposal does not depend on the connection, so it also happens after the sender has exited.
             timeoutInjector.injectTimeout(
                     command.remaining(),
-                    () -> group.log().proposeCommand(command, DISCARD_OUTCOME),
+                    () -> proposeWrite(group, command, DISCARD_OUTCOME),
                     () -> reply.onApplied(Collections.nCopies(operationCount, WriteResult.UNKNOWN)));
         } else {
-            group.log().proposeCommand(command, reply);
+            proposeWrite(group, command, reply);
         }
+    }
+
+    private void proposeWrite(GroupReplica group, ByteBuffer command, ProposalCallback<List<WriteResult>> callback) {
+        pauses.runOrDeferWrite(group, () -> group.log().proposeCommand(command, callback));
     }
 
     record Reply(Connection connection, long requestId) implements ProposalCallback<List<WriteResult>> {

@@ -1,0 +1,50 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.proto.LookUpQueue;
+import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Releases before 0.4.0 accepted task keys that have the form of a step's key. */
+class StepFormTaskKeyTest {
+    private final SingleBroker broker = new SingleBroker();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"fenceq:q/step-2/q/charge", "fenceq:q/step-2/absent/charge", "fenceq:q/step-2/no name/charge"})
+    void repairsSuchATask(String taskKey) {
+        broker.createQueue("q", "");
+        enqueueWithoutValidation(taskKey);
+        broker.enqueueTasks("q", "account", "refund");
+        broker.failTask(broker.leaseTask(taskKey), "permanent: true");
+
+        assertEquals(TaskState.BLOCKED, broker.getTask("q", taskKey).getState());
+        broker.call("repair_task {queue: 'q' task_key: '" + taskKey + "' action: RETRY}");
+        assertEquals(List.of(taskKey, "refund"), broker.drainTasks());
+    }
+
+    private void enqueueWithoutValidation(String taskKey) {
+        QueueDescriptor queue = broker.callOwner(ShardRequest.newBuilder()
+                        .setLookUpQueue(LookUpQueue.newBuilder().setName("q")))
+                .getQueues(0);
+        var task = EnqueueTaskRequest.newBuilder()
+                .setQueue("q")
+                .setOrderingKey("account")
+                .setTaskKey(taskKey)
+                .setPayload(ByteString.copyFromUtf8("payload of " + taskKey));
+        broker.callOwner(ShardRequest.newBuilder()
+                .setShard(queue.getGroup().getFirstShard())
+                .addQueueIds(queue.getQueueId())
+                .addCallIds(1)
+                .setGroupId(queue.getGroup().getGroupId())
+                .setRequest(Request.newBuilder().setEnqueueTask(task)));
+    }
+}

@@ -1,0 +1,13 @@
+# The advised repeat of `key cancel` cancelled the next task
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `key cancel` exited with 7 during a store pause, and took effect. The manual advised a repeat, which cancelled the released successor.
+
+**Cause.** The command selects the key's first task in each run, and did not name it.
+
+**Fix.** After an unknown outcome it names the task, and both it and the manual direct the repeat to `task cancel`. A second `key cancel` cannot be told from a deliberate one, so it still selects the next task.
+
+**Cost.** None.
+
+**Test.** `IncompleteCommandTest.namesTheSelectedTaskIfAKeysRepairHasAnUnknownOutcome`.

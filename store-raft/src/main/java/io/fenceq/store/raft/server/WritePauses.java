@@ -1,0 +1,53 @@
+package io.fenceq.store.raft.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Defers a leader's new writes while a backup fixes the snapshots of all groups, so that no snapshot has a write that follows
+ * from one which another snapshot lacks. Runs on the server's event loop.
+ */
+final class WritePauses {
+    private static final long TIMEOUT_MILLIS = 1_000;
+
+    private record Pause(long id, long leaderTerm, List<Runnable> deferredWrites) {}
+
+    private final EventLoop eventLoop;
+    private final Map<GroupReplica, Pause> pausesByGroup = new HashMap<>();
+
+    WritePauses(EventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    /** Returns false if another backup has paused {@code group}. */
+    boolean startPause(GroupReplica group, long pauseId) {
+        if (pausesByGroup.putIfAbsent(group, new Pause(pauseId, group.getLeaderTerm(), new ArrayList<>())) != null)
+            return false;
+        var unused = eventLoop.schedule(() -> endPause(group, pauseId), TIMEOUT_MILLIS, MILLISECONDS);
+        return true;
+    }
+
+    /** Returns whether the pause lasts, and no other replica has led {@code group} since its start. */
+    boolean isPaused(GroupReplica group, long pauseId) {
+        Pause pause = pausesByGroup.get(group);
+        return pause != null && pause.id() == pauseId && pause.leaderTerm() == group.getLeaderTerm();
+    }
+
+    void endPause(GroupReplica group, long pauseId) {
+        Pause pause = pausesByGroup.get(group);
+        if (pause == null || pause.id() != pauseId) return;
+        pausesByGroup.remove(group);
+        pause.deferredWrites().forEach(Runnable::run);
+    }
+
+    void runOrDeferWrite(GroupReplica group, Runnable write) {
+        Pause pause = pausesByGroup.isEmpty() ? null : pausesByGroup.get(group);
+        if (pause == null) write.run();
+        else pause.deferredWrites().add(write);
+    }
+}

@@ -3,7 +3,6 @@ package io.fenceq.core.shard.row;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.fenceq.core.common.HeapSizes;
@@ -131,7 +130,7 @@ public final class TaskRow extends Row {
     /** See {@code TaskLifecycle.blockLostStep}. */
     public boolean hasLostStep() {
         return !record.continuations.isEmpty()
-                && Iterables.getLast(record.continuations).getAttempt() == 0;
+                && record.continuations.get(record.continuations.size() - 1).getAttempt() == 0;
     }
 
     public boolean hasStep(StepKey stepKey) {

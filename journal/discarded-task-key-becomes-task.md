@@ -10,8 +10,8 @@ no content digest.
 
 **Fix.** A partition records its first discard, and from then on every enqueue reads that row. The row has the digest.
 
-**Cost.** One more read per enqueue in such partitions, which also stay out of the cache of idle partitions. An owner of
-0.4.0 does not keep the mark, so keys that it discarded are protected only from the partition's next duplicate on.
+**Cost.** One more read per enqueue in such partitions, which also stay out of the cache of idle partitions. Release 0.4.0 writes no mark, and
+a second tester showed that its discarded keys still became tasks. So every partition that it has written counts as marked, and has that cost until its queue is deleted.
 
 **Alternatives.** Reading the row in every partition would add a read to each enqueue of producers that never deduplicate.
 

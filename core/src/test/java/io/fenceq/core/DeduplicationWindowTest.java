@@ -8,6 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.store.testing.KnownIssue;
@@ -104,6 +107,22 @@ class DeduplicationWindowTest {
         broker.advanceMillis(300_001);
         assertFalse(enqueueTask("second").getDuplicate());
         broker.restoreShards(backup, shard -> true);
+    }
+
+    @Test
+    void findsATaskKeyThatAnEarlierReleaseDiscarded() {
+        enqueueTask("first");
+        enqueueTask("discarded");
+        broker.restartWithWrites(broker.convertSnapshot(
+                (key, value) -> key[0] == RowKeys.PARTITION && key[key.length - 1] == RowKeys.RECORD_SUFFIX
+                        ? RowValues.parseValue(PartitionRecord.parser(), value).toBuilder()
+                                .clearHasDiscardedTaskKeys()
+                                .build()
+                                .toByteArray()
+                        : value));
+        broker.enqueueTasks("q", "a", "discarded");
+
+        assertEquals(List.of("first"), broker.drainTasks());
     }
 
     /** Its duplicate would get the task ID 0. */

@@ -12,8 +12,6 @@ import io.fenceq.core.common.Receipt;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
 import io.fenceq.protocol.v1.LeasedTask;
-import io.fenceq.store.Mutations;
-import io.fenceq.store.WriteOperation;
 import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.Arrays;
@@ -76,9 +74,12 @@ class ForeignTaskTest {
         LeasedTask task = leaseTask("cards");
         broker.completeTask(task);
         byte[] rowKey = Receipt.parse(task.getReceipt()).taskRow().toByteArray();
-        broker.restartWithWrites(broker.takeSnapshot().stream()
-                .map(write -> removeRetiredQueueId(write, rowKey))
-                .toList());
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> Arrays.equals(key, rowKey)
+                ? TaskRecords.parseRecord(value).toBuilder()
+                        .clearRetiredQueueId()
+                        .build()
+                        .toByteArray()
+                : value));
         return task;
     }
 
@@ -120,38 +121,6 @@ class ForeignTaskTest {
         setScope("cards");
         broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + firstAttempt.getReceipt() + "'}");
         broker.completeTask(secondAttempt);
-    }
-
-    /** Returns {@code write} with the task record at {@code rowKey} as release 0.4.0 writes it. */
-    private static WriteOperation removeRetiredQueueId(WriteOperation write, byte[] rowKey) {
-        if (!(write instanceof WriteOperation.Commit commit)) return write;
-        var mutations = new Mutations.Builder();
-        commit.mutations().forEach(new Mutations.Visitor() {
-            @Override
-            public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                mutations.put(
-                        key,
-                        Arrays.equals(key, rowKey)
-                                ? TaskRecords.parseRecord(value).toBuilder()
-                                        .clearRetiredQueueId()
-                                        .build()
-                                        .toByteArray()
-                                : value,
-                        expiresAtMillis);
-            }
-
-            @Override
-            public void delete(byte[] key) {
-                mutations.delete(key);
-            }
-        });
-        return new WriteOperation.Commit(
-                commit.shard(),
-                commit.owner(),
-                commit.epoch(),
-                commit.sequence(),
-                commit.shardTimeMillis(),
-                mutations.build());
     }
 
     private static String forgeReceipt(LeasedTask task, String taskKey) {

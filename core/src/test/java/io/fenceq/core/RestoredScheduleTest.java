@@ -10,11 +10,8 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.SyncPartition;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
-import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.WriteOperation.Commit;
 import java.util.List;
-import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +26,7 @@ class RestoredScheduleTest {
         broker.createQueue("payouts", "");
         broker.createQueue("fees", "");
         for (int index = 1; index <= 6; index++) scheduleTask(index % 2 == 1 ? "payouts" : "fees", "" + index, index);
-        List<WriteOperation> backup = convertSnapshot(
+        List<WriteOperation> backup = broker.convertSnapshot(
                 (key, value) -> key[0] == RowKeys.FORMAT ? value : RestoredRows.convertValue(key, value));
         broker.pauseMillis(60_000);
         broker.restoreShards(backup, shard -> true);
@@ -141,18 +138,12 @@ class RestoredScheduleTest {
 
     /** Release 0.4.0 keeps awaits_replay and replay_queues. */
     private void resumeInCatalogAsEarlierRelease() {
-        broker.restartWithWrites(convertSnapshot((key, value) -> {
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> {
             if (key[0] != RowKeys.QUEUE_NAME) return value;
             QueueDescriptor.Builder queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
             queue.getSettingsBuilder().setPaused(false);
             return queue.build().toByteArray();
         }));
-    }
-
-    private List<WriteOperation> convertSnapshot(BinaryOperator<byte[]> convertValue) {
-        return broker.takeSnapshot().stream()
-                .map(write -> write instanceof Commit commit ? convertCommit(commit, convertValue) : write)
-                .toList();
     }
 
     private void cancelTasks(String queue, String... taskKeys) {
@@ -171,27 +162,5 @@ class RestoredScheduleTest {
         broker.call(
                 "enqueue_task {queue: '%s' ordering_key: 'a' task_key: '%s' payload: 'payload of %s' schedule_at: %d}"
                         .formatted(queue, taskKey, taskKey, broker.getWallMillis() + 1_000L * seconds));
-    }
-
-    private static Commit convertCommit(Commit commit, BinaryOperator<byte[]> convertValue) {
-        var mutations = new Mutations.Builder();
-        commit.mutations().forEach(new Mutations.Visitor() {
-            @Override
-            public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                mutations.put(key, convertValue.apply(key, value), expiresAtMillis);
-            }
-
-            @Override
-            public void delete(byte[] key) {
-                mutations.delete(key);
-            }
-        });
-        return new Commit(
-                commit.shard(),
-                commit.owner(),
-                commit.epoch(),
-                commit.sequence(),
-                commit.shardTimeMillis(),
-                mutations.build());
     }
 }

@@ -32,10 +32,12 @@ import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteOperation.Commit;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.memory.InMemoryCluster;
 import io.fenceq.store.memory.InMemoryState;
@@ -44,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -204,6 +207,35 @@ final class SingleBroker implements Clock {
     /** Returns the writes so far, which {@link #restoreShards} replays. */
     List<WriteOperation> takeSnapshot() {
         return List.copyOf(writes);
+    }
+
+    /** Like {@link #takeSnapshot}, with the values that {@code convertValue} returns for each key and value. */
+    List<WriteOperation> convertSnapshot(BinaryOperator<byte[]> convertValue) {
+        return takeSnapshot().stream()
+                .map(write -> write instanceof Commit commit ? convertCommit(commit, convertValue) : write)
+                .toList();
+    }
+
+    private static Commit convertCommit(Commit commit, BinaryOperator<byte[]> convertValue) {
+        var mutations = new Mutations.Builder();
+        commit.mutations().forEach(new Mutations.Visitor() {
+            @Override
+            public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                mutations.put(key, convertValue.apply(key, value), expiresAtMillis);
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                mutations.delete(key);
+            }
+        });
+        return new Commit(
+                commit.shard(),
+                commit.owner(),
+                commit.epoch(),
+                commit.sequence(),
+                commit.shardTimeMillis(),
+                mutations.build());
     }
 
     /** Restarts a second later, with the shards of {@code isRestored} as of {@code snapshot} and marked. */

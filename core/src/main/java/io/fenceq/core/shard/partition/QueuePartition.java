@@ -214,7 +214,7 @@ public final class QueuePartition extends Row {
         counters.decode(record);
         readyTasks.decode(record);
         sharedDelay.hasOutdatedDelays = record.getHasOutdatedDelays();
-        hasDiscardedTaskKeys = record.getHasDiscardedTaskKeys();
+        hasDiscardedTaskKeys = !record.hasHasDiscardedTaskKeys() || record.getHasDiscardedTaskKeys();
         countedTotals = computeTotals();
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
@@ -184,11 +185,14 @@ final class CatalogReconciler {
     private void raiseLastQueueId() {
         CatalogRecord stored = merge.getStoredCatalog();
         long lastQueueId = Math.max(stored.getLastQueueId(), shard.dataLoss.getEpoch() * QUEUE_IDS_PER_EPOCH);
+        // A lost deletion may have had any task ID from before the loss.
+        long lostTaskIdLimit = shard.dataLoss.getEpoch() * BrokerOptions.MAX_ID_BLOCK_SIZE;
         storeRow(
                 ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG)),
                 CatalogRecord.parser(),
                 stored.toBuilder()
                         .setLastQueueId(lastQueueId)
+                        .setMaxDeletedTaskId(Math.max(stored.getMaxDeletedTaskId(), lostTaskIdLimit))
                         .clearReplayQueues()
                         .addAllReplayQueues(selectReplayQueues())
                         .build(),

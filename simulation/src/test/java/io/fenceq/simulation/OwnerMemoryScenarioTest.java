@@ -1,13 +1,20 @@
 package io.fenceq.simulation;
 
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.v1.Backlog;
+import io.fenceq.protocol.v1.GetClusterRequest;
+import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -20,6 +27,8 @@ import org.junit.jupiter.api.Test;
 
 /** Counts the objects that a broker retains. The scenario has no row cache, so all of them are pinned. */
 class OwnerMemoryScenarioTest {
+    private static final long LEASE_MILLIS = 60_000;
+
     @Test
     void keepsTheLeaseLimitAfterATakeover() throws IllegalAccessException {
         var scenario = new Scenario(6, 24);
@@ -34,22 +43,40 @@ class OwnerMemoryScenarioTest {
             assertTrue(scenario.call(survivor, poll).hasLeaseTasks());
         assertTrue(countRetainedObjects(survivor, TaskRow.class) <= maxLeaseCount);
 
-        for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
-            if (broker != survivor) broker.getNode().kill();
-        }
-        scenario.scheduler.runFor(10 * SECOND);
+        killOtherBrokers(scenario, survivor);
 
         long taskRowCount = countRetainedObjects(survivor, TaskRow.class);
-        expectFailure(
-                "exceeds maxLeaseCount",
-                () -> assertTrue(
-                        taskRowCount <= maxLeaseCount,
-                        "taskRowCount=" + taskRowCount + " exceeds maxLeaseCount=" + maxLeaseCount));
+        assertTrue(
+                taskRowCount <= maxLeaseCount,
+                "taskRowCount=" + taskRowCount + " exceeds maxLeaseCount=" + maxLeaseCount);
+    }
+
+    /** The survivor holds only a third of these leases in memory. */
+    @Test
+    void expiresAndExtendsLeasesBeyondTheLimit() {
+        var scenario = new Scenario(8, 32);
+        SimulatedBroker survivor = scenario.getOwner();
+        int taskCount = 3_000;
+        for (int index = 0; index < taskCount; index++) scenario.enqueueTask("key" + index, "task" + index);
+        List<LeasedTask> tasks = leaseAllTasks(scenario, survivor, Scenario.QUEUE);
+        assertEquals(taskCount, tasks.size());
+        killOtherBrokers(scenario, survivor);
+
+        for (LeasedTask task : tasks.subList(0, 2_000)) {
+            Request.Builder extension = Request.newBuilder();
+            extension.getExtendLeaseBuilder().setReceipt(task.getReceipt()).setLeaseMillis(3 * LEASE_MILLIS);
+            assertTrue(scenario.call(survivor, extension).hasExtendLease());
+        }
+        assertEquals(List.of(), leaseAllTasks(scenario, survivor, Scenario.QUEUE));
+        scenario.scheduler.runFor(LEASE_MILLIS * MILLI);
+        assertEquals(1_000, completeAllTasks(scenario, survivor, Scenario.QUEUE));
+        scenario.scheduler.runFor(2 * LEASE_MILLIS * MILLI);
+        assertEquals(2_000, completeAllTasks(scenario, survivor, Scenario.QUEUE));
     }
 
     @Test
     void evictsPartitionsWhoseTasksHaveNoWorker() throws IllegalAccessException {
-        var scenario = new Scenario(1);
+        var scenario = new Scenario(2, 1, 1, /* limitFactor= */ 0.1);
         int queueCount = 300;
         for (int index = 0; index < queueCount; index++) {
             Request.Builder creation = Request.newBuilder();
@@ -62,10 +89,49 @@ class OwnerMemoryScenarioTest {
         scenario.scheduler.runFor(60 * SECOND);
 
         long partitionCount = countRetainedObjects(scenario.getOwner(), QueuePartition.class);
-        expectFailure(
-                "no partition was evicted",
-                () -> assertTrue(
-                        partitionCount < queueCount, "no partition was evicted: partitionCount=" + partitionCount));
+        assertTrue(partitionCount < queueCount, "no partition was evicted: partitionCount=" + partitionCount);
+
+        Request.Builder query = Request.newBuilder().setGetCluster(GetClusterRequest.getDefaultInstance());
+        Backlog backlog =
+                scenario.call(scenario.getOwner(), query).getGetCluster().getBacklog();
+        assertEquals(queueCount, backlog.getCounts().getReady());
+        assertTrue(backlog.getPartial());
+        assertEquals(1, completeAllTasks(scenario, scenario.getOwner(), "queue7"));
+
+        scenario.crashOwner();
+        assertTrue(countRetainedObjects(scenario.getOwner(), QueuePartition.class)
+                <= 2L * scenario.cluster.getTopology().options().getMaxPartitions());
+        assertEquals(queueCount - 1, completeAllTasks(scenario, scenario.getOwner(), "queue*"));
+        scenario.scheduler.runFor(5 * SECOND);
+        backlog = scenario.call(scenario.getOwner(), query).getGetCluster().getBacklog();
+        assertEquals(TaskCounts.newBuilder().setCompleted(queueCount).build(), backlog.getCounts());
+        assertFalse(backlog.getPartial());
+    }
+
+    private static void killOtherBrokers(Scenario scenario, SimulatedBroker survivor) {
+        for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
+            if (broker != survivor) broker.getNode().kill();
+        }
+        scenario.scheduler.runFor(10 * SECOND);
+    }
+
+    /** Polls without a wait until a poll is empty. */
+    private static List<LeasedTask> leaseAllTasks(Scenario scenario, SimulatedBroker broker, String selector) {
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues(selector).setMaxTasks(100).setLeaseMillis(LEASE_MILLIS);
+        List<LeasedTask> tasks = new ArrayList<>();
+        while (true) {
+            Response response = scenario.call(broker, poll);
+            assertTrue(response.hasLeaseTasks(), response::toString);
+            if (!tasks.addAll(response.getLeaseTasks().getTasksList())) return tasks;
+        }
+    }
+
+    private static int completeAllTasks(Scenario scenario, SimulatedBroker broker, String selector) {
+        List<LeasedTask> tasks = leaseAllTasks(scenario, broker, selector);
+        for (LeasedTask task : tasks)
+            assertTrue(scenario.call(broker, Scenario.createCompletion(task)).hasCompleteTask());
+        return tasks.isEmpty() ? 0 : tasks.size() + completeAllTasks(scenario, broker, selector);
     }
 
     /** Traverses the core's objects, arrays and collections, but not the simulated environment. */

@@ -67,8 +67,15 @@ final class Scenario {
     }
 
     Scenario(int brokerCount, int shardCount, int storeGroupCount) {
+        this(brokerCount, shardCount, storeGroupCount, 1);
+    }
+
+    /** {@code limitFactor} multiplies the limits on memory. */
+    Scenario(int brokerCount, int shardCount, int storeGroupCount, double limitFactor) {
         cluster = new SimulatedCluster(
-                scheduler, new SimulatedCluster.Topology(brokerCount, shardCount, storeGroupCount, OPTIONS));
+                scheduler,
+                new SimulatedCluster.Topology(
+                        brokerCount, shardCount, storeGroupCount, OPTIONS.scaleLimits(limitFactor)));
         store = cluster.getStore();
         runUntil(() -> cluster.isSettled()
                 && cluster.getBrokers().get(0).getCore().getStatus().members().size() == brokerCount);

@@ -60,6 +60,11 @@ public record BrokerOptions(
         return maxPageRows / 8;
     }
 
+    /** Returns how many partitions an owner keeps in memory. One takes up to twice as much as a lease. */
+    public int getMaxPartitions() {
+        return maxLeases / 2;
+    }
+
     /** Returns limits in proportion to this JVM's maximum heap size. */
     public static BrokerOptions getDefaults() {
         long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), 8L << 30);

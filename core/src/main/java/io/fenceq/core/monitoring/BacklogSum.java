@@ -9,6 +9,7 @@ import com.google.common.collect.Iterators;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.BacklogQuery;
 import io.fenceq.core.proto.PartitionTotals;
+import io.fenceq.core.shard.partition.EvictedPartitions;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.BacklogOrder;
@@ -51,11 +52,14 @@ public final class BacklogSum {
     private long partitionCount;
     private long pausedReadyCount;
     private int shardCount;
+    /** Whether the rankings and the age of the oldest task omit evicted partitions. */
+    private boolean isPartial;
 
     public static BacklogSum sumBacklogs(List<Backlog> backlogs) {
         BacklogSum sum = new BacklogSum();
         for (Backlog backlog : backlogs) {
             sum.partitionCount += backlog.getPartitionCount();
+            sum.isPartial |= backlog.getPartial();
             sum.pausedReadyCount += backlog.getPausedReadyCount();
             sum.total.addCounts(backlog.getCounts(), backlog.getOldestReadyMillis());
             for (QueueBacklog queue : backlog.getTopQueuesList()) {
@@ -94,6 +98,12 @@ public final class BacklogSum {
             talliesByQueue.put(tally.queue, tally);
     }
 
+    void addEvictedPartitions(EvictedPartitions evicted) {
+        isPartial |= !evicted.isEmpty();
+        pausedReadyCount += evicted.getPausedReadyCount();
+        total.addTasks(evicted::countTasks, evicted.getContinuedCount());
+    }
+
     void addIdlePartitions(PartitionTotals totals) {
         partitionCount += totals.getPartitionCount();
         total.completed += totals.getCompletedCount();
@@ -126,6 +136,7 @@ public final class BacklogSum {
     private Backlog createBacklog(Map<String, Integer> ranksByQueue) {
         Backlog.Builder backlog = Backlog.newBuilder()
                 .setPartitionCount(partitionCount)
+                .setPartial(isPartial)
                 .setCounts(total.createCounts())
                 .setPausedReadyCount(pausedReadyCount)
                 .setOldestReadyMillis(total.oldestReadyMillis);
@@ -254,17 +265,21 @@ public final class BacklogSum {
         }
 
         void addPartition(QueuePartition partition, long readyMillis) {
-            waiting += partition.countTasks(TaskState.WAITING);
-            ready += partition.countTasks(TaskState.READY);
-            leased += partition.countTasks(TaskState.LEASED);
-            delayed += partition.countTasks(TaskState.DELAYED);
-            blocked += partition.countTasks(TaskState.BLOCKED);
-            completed += partition.countTasks(TaskState.COMPLETED);
-            cancelled += partition.countTasks(TaskState.CANCELLED);
-            deadLettered += partition.countTasks(TaskState.DEAD_LETTERED);
-            scheduled += partition.countTasks(TaskState.SCHEDULED);
-            continued += partition.counters.getContinuedCount();
+            addTasks(partition::countTasks, partition.counters.getContinuedCount());
             oldestReadyMillis = Math.max(oldestReadyMillis, readyMillis);
+        }
+
+        void addTasks(ToLongFunction<TaskState> countTasks, long continuedCount) {
+            waiting += countTasks.applyAsLong(TaskState.WAITING);
+            ready += countTasks.applyAsLong(TaskState.READY);
+            leased += countTasks.applyAsLong(TaskState.LEASED);
+            delayed += countTasks.applyAsLong(TaskState.DELAYED);
+            blocked += countTasks.applyAsLong(TaskState.BLOCKED);
+            completed += countTasks.applyAsLong(TaskState.COMPLETED);
+            cancelled += countTasks.applyAsLong(TaskState.CANCELLED);
+            deadLettered += countTasks.applyAsLong(TaskState.DEAD_LETTERED);
+            scheduled += countTasks.applyAsLong(TaskState.SCHEDULED);
+            continued += continuedCount;
         }
 
         void addCounts(TaskCounts counts, long readyMillis) {

@@ -75,6 +75,7 @@ final class BacklogSurvey {
                 if (!shard.isOpen()) continue;
                 sum.countShard();
                 sum.addIdlePartitions(shard.computeOtherTotals());
+                sum.addEvictedPartitions(shard.partitions.evicted);
                 remainingPartitions.addAll(shard.getPartitions());
             } else {
                 long oldestReadyMillis = partition.isEvicted() ? 0 : partition.readyTasks.findOldestReadyMillis();

@@ -7,6 +7,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.Announcement;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,6 +111,7 @@ final class Announcer {
         addSubscriber(subscriber);
         if (taskCount > 0) announceTasks(subscriber, taskCount);
         else sendTaskCount(subscriber, 0);
+        subscriber.isProbeAnswered = true;
     }
 
     void updateAnnouncements() {
@@ -198,16 +200,20 @@ final class Announcer {
         (subscriber.isLocal() ? announcedLocal : awaited).add(subscriber);
         subscriber.announcedNanos = context.getNanos();
         subscriber.isUnmeasured = !subscriber.isLocal();
+        subscriber.isProbeAnswered = false;
         sendTaskCount(subscriber, taskCount);
     }
 
     private void retractAnnouncements(Set<Subscriber> subscribers) {
         if (subscribers.isEmpty()) return;
-        for (Subscriber subscriber : subscribers) {
+        for (Iterator<Subscriber> iterator = subscribers.iterator(); iterator.hasNext(); ) {
+            Subscriber subscriber = iterator.next();
+            // Its poll would return nothing, although the tasks are only being read.
+            if (subscriber.isProbeAnswered && subscription.awaitPages() > 0) continue;
+            iterator.remove();
             sendTaskCount(subscriber, 0);
             addSubscriber(subscriber);
         }
-        subscribers.clear();
     }
 
     private boolean clearAnnouncement(Subscriber subscriber) {

@@ -160,6 +160,11 @@ final class AssignedShard implements ShardListener, EnqueueTarget {
     }
 
     @Override
+    public boolean isPartitionInDemand(QueuePartition partition) {
+        return owner.dispatcher.index.isInDemand(partition);
+    }
+
+    @Override
     public void onTasksReady(QueuePartition partition) {
         owner.dispatcher.markReady(partition);
     }

@@ -77,9 +77,9 @@ public final class Owner {
         this.context = context;
         this.pipelines = pipelines;
         this.membership = membership;
-        resources = new ShardResources(context, pipelines);
         admissionControl = new AdmissionControl(context, pipelines::getMinLatencyNanos);
         dispatcher = new Dispatcher(context, admissionControl);
+        resources = new ShardResources(context, pipelines, dispatcher.index::updateEvictedQueue);
         admission = new PendingRequestLimit(
                 context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         outbox = new FrameWriter.Outbox(context);

@@ -1,7 +1,10 @@
 package io.fenceq.core.owner;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
+
 import com.google.common.collect.Iterables;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.LinkedHashSet;
@@ -21,10 +24,19 @@ final class Selector {
     /** The subscriptions that one change of the tasks may visit. The timer reaches the others. */
     private static final int MAX_VISITED_SUBSCRIPTIONS = 4;
 
+    /** With this many partitions in memory, a selector loads evicted ones no faster than it leases tasks. */
+    private static final int READ_AHEAD_PARTITIONS = 256;
+
+    private static final int LOADS_WITHOUT_READY_PARTITION = 8;
+    private static final long LOAD_RETRY_DELAY_NANOS = 10 * MILLISECOND;
+
     final String text;
 
     private final Dispatcher dispatcher;
     private final Timers.Timer fanOutTimer;
+    private final Timers.Timer loadTimer;
+    /** The queues whose evicted partitions have dispatchable tasks. They are loaded round-robin. */
+    private final Set<EvictedQueue> evictedQueues = new LinkedHashSet<>(2);
 
     /** Served round-robin. It may hold partitions that are no longer dispatchable. */
     private final Set<QueuePartition> readyPartitions = new LinkedHashSet<>(2);
@@ -47,6 +59,7 @@ final class Selector {
         this.text = text;
         this.dispatcher = dispatcher;
         fanOutTimer = dispatcher.context.timers.create(this::widenFanOut);
+        loadTimer = dispatcher.context.timers.create(() -> dispatcher.markChanged(this));
     }
 
     void addSubscription(Subscription subscription) {
@@ -63,6 +76,7 @@ final class Selector {
         dispatcher.markChanged(this);
         if (!Iterables.isEmpty(getSubscriptions())) return false;
         readyPartitions.clear();
+        evictedQueues.clear();
         return true;
     }
 
@@ -106,17 +120,45 @@ final class Selector {
         if (readyPartitions.isEmpty()) dispatcher.markChanged(this);
     }
 
+    void addEvictedQueue(EvictedQueue queue) {
+        evictedQueues.add(queue);
+        dispatcher.markChanged(this);
+    }
+
+    void removeEvictedQueue(EvictedQueue queue) {
+        evictedQueues.remove(queue);
+        if (evictedQueues.isEmpty()) pageWaiters.forEach(dispatcher::markChanged);
+    }
+
+    /** The next partition stays in memory, so that a selector without credits does not load and evict in a loop. */
+    boolean needsPartition(QueuePartition partition) {
+        return loadingPartitions.contains(partition) || partition.equals(Iterables.getFirst(readyPartitions, null));
+    }
+
+    private void loadEvictedPartitions(int maxCount) {
+        for (int count = 0;
+                count < maxCount && !evictedQueues.isEmpty() && loadingPartitions.size() < READ_AHEAD_PARTITIONS;
+                count++) {
+            EvictedQueue queue = evictedQueues.iterator().next();
+            evictedQueues.remove(queue);
+            evictedQueues.add(queue);
+            queue.loadReadyPartition();
+        }
+    }
+
     /** Returns the partition that {@link #findReadyPartition} has found, and moves it behind the others. */
     QueuePartition rotatePartitions() {
         QueuePartition partition = readyPartitions.iterator().next();
         if (readyPartitions.size() > 1 && readyPartitions.remove(partition)) readyPartitions.add(partition);
+        loadEvictedPartitions(readyPartitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1);
         return partition;
     }
 
-    /** Returns the number of loading partitions. If there is one, {@code subscription} is served again after it. */
+    /** Counts the loading partitions and evicted queues. If there is one, {@code subscription} is served again after it. */
     int awaitPages(Subscription subscription) {
-        if (!loadingPartitions.isEmpty()) pageWaiters.add(subscription);
-        return loadingPartitions.size();
+        int count = loadingPartitions.size() + evictedQueues.size();
+        if (count > 0) pageWaiters.add(subscription);
+        return count;
     }
 
     @Nullable
@@ -146,6 +188,8 @@ final class Selector {
             while (!activeSubscriptions.isEmpty())
                 deactivate(activeSubscriptions.iterator().next());
             fanOutTimer.cancel();
+            loadEvictedPartitions(LOADS_WITHOUT_READY_PARTITION);
+            if (!evictedQueues.isEmpty()) loadTimer.scheduleWithin(LOAD_RETRY_DELAY_NANOS);
             return;
         }
         // They may need to announce the further tasks to further gateways.

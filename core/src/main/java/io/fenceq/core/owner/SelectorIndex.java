@@ -3,6 +3,7 @@ package io.fenceq.core.owner;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
 import io.fenceq.core.common.Selectors;
+import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,13 +26,18 @@ final class SelectorIndex {
 
     private record Entry(QueuePartition partition, Position position, List<Selector> selectors) {}
 
+    private static final Comparator<Position> POSITION_ORDER =
+            Comparator.comparing(Position::queueName).thenComparingLong(Position::sequence);
+
     private final Function<String, Selector> selectorFactory;
     private final Map<String, Selector> selectorsByName = new HashMap<>();
     private final Map<String, Selector> selectorsByPrefix = new HashMap<>();
     private final SortedMultiset<Integer> prefixLengths = TreeMultiset.create();
     private final IdentityHashMap<QueuePartition, Entry> entriesByPartition = new IdentityHashMap<>();
-    private final SortedMap<Position, Entry> entriesByPosition =
-            new TreeMap<>(Comparator.comparing(Position::queueName).thenComparingLong(Position::sequence));
+    private final SortedMap<Position, Entry> entriesByPosition = new TreeMap<>(POSITION_ORDER);
+    /** The queues whose evicted partitions have dispatchable tasks. */
+    private final SortedMap<Position, EvictedQueue> evictedQueuesByPosition = new TreeMap<>(POSITION_ORDER);
+
     private long nextSequence;
 
     SelectorIndex(Function<String, Selector> selectorFactory) {
@@ -80,33 +86,49 @@ final class SelectorIndex {
         for (Selector selector : entry.selectors) selector.removePartition(partition);
     }
 
+    void updateEvictedQueue(EvictedQueue queue) {
+        var position = new Position(queue.name, queue.queueId);
+        if (queue.hasDispatchableTasks()) {
+            if (evictedQueuesByPosition.put(position, queue) == null)
+                findSelectors(queue.name).forEach(selector -> selector.addEvictedQueue(queue));
+        } else if (evictedQueuesByPosition.remove(position) != null) {
+            findSelectors(queue.name).forEach(selector -> selector.removeEvictedQueue(queue));
+        }
+    }
+
+    boolean isInDemand(QueuePartition partition) {
+        Entry entry = entriesByPartition.get(partition);
+        return entry != null && entry.selectors.stream().anyMatch(selector -> selector.needsPartition(partition));
+    }
+
     Selector getOrCreateSelector(String text) {
         Selector selector = getSelectorsByStem(text).get(Selectors.getStem(text));
         if (selector != null) return selector;
         selector = selectorFactory.apply(text);
         getSelectorsByStem(text).put(Selectors.getStem(text), selector);
         if (Selectors.isPrefix(text)) prefixLengths.add(text.length() - 1);
-        for (Entry entry : findEntries(text)) {
+        for (Entry entry : findMatches(entriesByPosition, text)) {
             entry.selectors.add(selector);
             selector.markReady(entry.partition);
         }
+        findMatches(evictedQueuesByPosition, text).forEach(selector::addEvictedQueue);
         return selector;
     }
 
     void removeSelector(Selector selector) {
         getSelectorsByStem(selector.text).remove(Selectors.getStem(selector.text));
         if (Selectors.isPrefix(selector.text)) prefixLengths.remove(selector.text.length() - 1);
-        for (Entry entry : findEntries(selector.text)) entry.selectors.remove(selector);
+        for (Entry entry : findMatches(entriesByPosition, selector.text)) entry.selectors.remove(selector);
     }
 
     private Map<String, Selector> getSelectorsByStem(String text) {
         return Selectors.isPrefix(text) ? selectorsByPrefix : selectorsByName;
     }
 
-    private Collection<Entry> findEntries(String text) {
+    private static <T> Collection<T> findMatches(SortedMap<Position, T> valuesByPosition, String text) {
         String stem = Selectors.getStem(text);
         String end = stem + (Selectors.isPrefix(text) ? Character.MAX_VALUE : Character.MIN_VALUE);
-        return entriesByPosition
+        return valuesByPosition
                 .subMap(new Position(stem, 0), new Position(end, 0))
                 .values();
     }

@@ -11,6 +11,8 @@ final class Subscriber {
 
     /** Whether no pull has followed that announcement. */
     boolean isUnmeasured;
+    /** Whether that announcement answered a probe. */
+    boolean isProbeAnswered;
 
     /** From the last credit offer. */
     int spareCredits;

@@ -127,7 +127,7 @@ final class Subscription {
         return pull.subscriber.isLocal() ? localPulls : remotePulls;
     }
 
-    private int awaitPages() {
+    int awaitPages() {
         int partitionCount = 0;
         for (Selector selector : selectors) partitionCount += selector.awaitPages(this);
         return partitionCount;

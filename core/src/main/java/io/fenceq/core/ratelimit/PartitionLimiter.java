@@ -73,6 +73,7 @@ public final class PartitionLimiter {
     public void close() {
         isClosed = true;
         cancelReservation();
+        pools.forEach(pool -> pool.cancelSuspension(this));
         pools.forEach(allPools::releasePool);
     }
 

@@ -81,6 +81,10 @@ final class PermitPool {
         if (suspendedLimiters.put(limiter.turn, limiter) == null) timer.scheduleWithin(0);
     }
 
+    void cancelSuspension(PartitionLimiter limiter) {
+        suspendedLimiters.remove(limiter.turn);
+    }
+
     /** Wakes {@code limiter} once a response has arrived or is overdue. */
     void requestPermits(PartitionLimiter limiter, long count) {
         if (awaitingLimiters.put(limiter.turn, limiter) == null) demandCount += count;

@@ -77,6 +77,15 @@ public final class CallerChecks {
     public static boolean checkWholeGroup(RequestOperation operation, QueuePartition partition) {
         if (!operation.request.hasCaller()) return true;
         var group = partition.getDescriptor().getGroup();
+        if (operation
+                .shard
+                .partitions
+                .evicted
+                .listQueues()
+                .anyMatch(queue -> queue.groupId == group.getGroupId() && !canReach(operation, queue.name))) {
+            denyGroup(operation, group);
+            return false;
+        }
         for (QueuePartition other : operation.shard.getPartitions()) {
             QueueDescriptor queue = other.getDescriptor();
             if (queue.getGroup().getGroupId() == group.getGroupId() && !canReach(operation, other)) {

@@ -27,7 +27,9 @@ public final class LeaseNotices {
                         .setAttempt(task.record.attempt)
                         .setReceipt(task.formatReceipt()))
                 .build();
+        shard.pendingNoticeCount++;
         runAfterHandOut(shard, task, () -> {
+            shard.pendingNoticeCount--;
             task.pendingNoticeAttempt = 0;
             shard.listener.onLeaseNotice(partition, notice);
         });

@@ -15,8 +15,10 @@ import io.fenceq.core.shard.partition.LeaseGrant;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.storage.Row;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Starts an attempt of a task that was taken from the ready index, and hands it out once that is committed. */
@@ -123,10 +125,10 @@ final class LeaseOperation extends Operation implements PendingLease {
 
     private void startAttempt(TaskRow task) {
         long leaseStartNanos = shard.context.getNanos();
-        shard.lifecycle.startAttempt(task, grant.getPull());
         task.gatewayId = grant.getGatewayId();
+        shard.lifecycle.startAttempt(task, grant.getPull());
         task.isHandOutPending = true;
-        shard.storage.rows.pin(task);
+
         shard.tenure.afterCommit(new PendingHandOut(task, leaseStartNanos));
     }
 
@@ -136,12 +138,17 @@ final class LeaseOperation extends Operation implements PendingLease {
 
         private final TaskRow task;
         private final LeasedTask leasedTask;
+        /** A restart of the lease changes these rows. */
+        private final List<Row> pinnedRows;
+
         private long leaseStartNanos;
         private boolean hasAwaitedRestart;
 
         PendingHandOut(TaskRow task, long leaseStartNanos) {
             this.task = task;
             this.leaseStartNanos = leaseStartNanos;
+            pinnedRows = List.of(task, partition, shard.partitions.getOriginPartition(task));
+            pinnedRows.forEach(shard.storage.rows::pin);
             leasedTask = TaskViews.createLeasedTask(shard, task, task.record.leaseMillis);
         }
 
@@ -169,7 +176,7 @@ final class LeaseOperation extends Operation implements PendingLease {
             }
             if (isLatestAttempt) task.isHandOutPending = false;
             task.releaseBodyIfLeased(pointer.getTaskId(), leasedTask.getAttempt());
-            shard.storage.rows.unpin(task);
+            pinnedRows.forEach(shard.storage.rows::unpin);
             shard.context.metrics.recordLatency(Latency.DISPATCH, partition.readyTasks.getReadyNanos(pointer));
             endPermit(true);
             grant.onHandOut(

@@ -9,6 +9,7 @@ import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.lifecycle.TaskLifecycle;
+import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
 import io.fenceq.core.shard.partition.LeaseGrant;
 import io.fenceq.core.shard.partition.PartitionOperations;
@@ -41,6 +42,10 @@ public final class Shard {
 
     final ShardStorage storage;
     private final ShardLeaseRenewal leaseRenewal;
+    private final LeaseScanner leaseScanner;
+    /** Maintained by {@link LeaseNotices}. */
+    int pendingNoticeCount;
+
     private boolean isLoaded;
     private boolean isClosed;
 
@@ -66,6 +71,7 @@ public final class Shard {
                 resources.rowKeys,
                 resources.partitions.leaseBudget);
         leaseRenewal = new ShardLeaseRenewal(context, tenure, lifecycle.deadlines);
+        leaseScanner = new LeaseScanner(this);
     }
 
     public int getId() {
@@ -76,7 +82,7 @@ public final class Shard {
         return isLoaded && !isClosed;
     }
 
-    /** Returns the resident partitions, which include all that have tasks other than completed and cancelled ones. */
+    /** Returns the resident partitions in memory. Any other with an unfinished or dead-lettered task is evicted. */
     public Collection<QueuePartition> getPartitions() {
         return partitions.resident.getPartitions();
     }
@@ -88,11 +94,17 @@ public final class Shard {
 
     /** Sends a notice of each lease of {@code sessionIds}, and of each lease handed out through {@code gateways}. */
     public void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
+        leaseScanner.requestNotices(sessionIds, gateways);
         lifecycle.deadlines.forEachLease(task -> {
             if (sessionIds.contains(task.record.sessionId) || gateways.contains(task.gatewayId)) {
                 LeaseNotices.sendNotice(this, task);
             }
         });
+    }
+
+    /** Returns whether a notice of the takeover or of {@link #sendLeaseNotices} has yet to reach the listener. */
+    public boolean hasPendingNotices() {
+        return pendingNoticeCount > 0 || leaseScanner.hasPendingNotices();
     }
 
     /** Finds out whether another owner has taken the shard. */
@@ -125,14 +137,22 @@ public final class Shard {
         return isClosed;
     }
 
-    public boolean hasTasks(TaskState state) {
-        return getPartitions().stream().anyMatch(partition -> partition.countTasks(state) > 0);
+    private boolean hasTasks(TaskState state) {
+        return countTasks(state) > 0;
+    }
+
+    long countTasks(TaskState state) {
+        return partitions.evicted.countTasks(state)
+                + getPartitions().stream()
+                        .mapToLong(partition -> partition.countTasks(state))
+                        .sum();
     }
 
     public void open() {
         isLoaded = true;
         boolean hasDelayedTasks = hasTasks(TaskState.DELAYED);
-        lifecycle.deadlines.start(hasDelayedTasks, hasTasks(TaskState.SCHEDULED));
+        lifecycle.deadlines.start(hasDelayedTasks, hasTasks(TaskState.SCHEDULED), leaseScanner::recordOmittedLease);
+        if (hasTasks(TaskState.LEASED)) leaseScanner.loadInheritedLeases();
         leaseRenewal.scheduleRenewal();
         if (hasDelayedTasks && !format.areTimersMigrated()) {
             operations.execute(new TimerMigration(this, RowKeys.forTable(RowKeys.TIMER)));
@@ -142,12 +162,8 @@ public final class Shard {
         for (QueuePartition partition : getPartitions()) {
             if (partition.countTasks(TaskState.READY) > 0) listener.onTasksReady(partition);
         }
+        partitions.evicted.publishReadyTasks();
         listener.onOpened(this);
-    }
-
-    /** Returns null if the partition is not in memory, and so has no unfinished task. */
-    public @Nullable QueuePartition findPartition(long queueId) {
-        return partitions.findPartition(queueId);
     }
 
     /** Returns the partition of an unfinished or dead-lettered task. */
@@ -163,6 +179,7 @@ public final class Shard {
         operations.close();
         lifecycle.deadlines.close();
         leaseRenewal.close();
+        leaseScanner.close();
         partitions.resident.close();
         partitions.close();
     }
@@ -180,6 +197,17 @@ public final class Shard {
             operations.execute(lease);
             if (!lease.isEnded()) lease.reserveLease();
             return lease;
+        }
+
+        @Override
+        public void startLoad(long queueId, Runnable onLoaded) {
+            operations.execute(new Operation(operations) {
+                @Override
+                public void run() {
+                    requirePartition(queueId);
+                    if (!isWaiting()) onLoaded.run();
+                }
+            });
         }
 
         @Override

@@ -7,10 +7,12 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.ratelimit.PermitPools;
 import io.fenceq.core.shard.operation.OperationMemory;
+import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.PartitionResources;
 import io.fenceq.core.shard.storage.RowResources;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** What the shards of one broker share. */
@@ -32,11 +34,12 @@ public final class ShardResources {
             .maximumSize(MAX_PERMITTED_SCOPES)
             .build();
 
-    public ShardResources(Context context, StorePipelines pipelines) {
+    /** {@code evictionListener} receives each queue whose {@link EvictedQueue#hasDispatchableTasks} may have changed. */
+    public ShardResources(Context context, StorePipelines pipelines, Consumer<EvictedQueue> evictionListener) {
         this.context = context;
         this.pipelines = pipelines;
         permitPools = new PermitPools(context);
-        partitions = new PartitionResources(context, permitPools);
+        partitions = new PartitionResources(context, permitPools, evictionListener);
         var usedOperationBytes = new AtomicLong();
         operationMemoryByGroup = Stream.generate(() -> new OperationMemory(context, usedOperationBytes))
                 .limit(context.layout.groupCount())

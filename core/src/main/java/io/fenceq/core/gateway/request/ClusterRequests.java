@@ -113,8 +113,9 @@ public final class ClusterRequests {
         BacklogSum sum = BacklogSum.sumBacklogs(answers.stream()
                 .flatMap(answer -> answer.report.getBacklogsList().stream())
                 .toList());
-        return sum.selectTopQueues(query).toBuilder()
-                .setPartial(countedShards != router.context.layout.getShardCount())
+        Backlog backlog = sum.selectTopQueues(query);
+        return backlog.toBuilder()
+                .setPartial(backlog.getPartial() || countedShards != router.context.layout.getShardCount())
                 .build();
     }
 

@@ -1,5 +1,7 @@
 package io.fenceq.core.shard.deadline;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.TaskPointer;
@@ -13,7 +15,11 @@ import io.fenceq.protocol.v1.TaskState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's leased and delayed tasks, and the changes that are due at their deadlines. */
+/**
+ * A shard's leased and delayed tasks, and the changes that are due at their deadlines.
+ *
+ * <p>Invariant: a leased task is in memory with its partition, or has been passed to {@code onLeaseOmitted}.
+ */
 public final class TaskDeadlines {
     private static final int MAX_PENDING_EXPIRATIONS = 512;
 
@@ -27,6 +33,7 @@ public final class TaskDeadlines {
     // Pinned. A task is removed before its deadline changes.
     private final LeaseIndex leases = new LeaseIndex();
     private int pendingExpirationCount;
+    private @Nullable Consumer<TaskRow> onLeaseOmitted;
 
     /** An expiration that waits for memory. No further one starts until it has run. */
     private @Nullable Expiration blockingExpiration;
@@ -47,7 +54,9 @@ public final class TaskDeadlines {
                 false);
     }
 
-    public void start(boolean hasDelayedTasks, boolean hasScheduledTasks) {
+    /** {@code onLeaseOmitted} receives each leased task that does not fit into memory. */
+    public void start(boolean hasDelayedTasks, boolean hasScheduledTasks, Consumer<TaskRow> onLeaseOmitted) {
+        this.onLeaseOmitted = onLeaseOmitted;
         if (!hasDelayedTasks) delayedTasks.markEmpty();
         wallTimers.start(!hasDelayedTasks && !hasScheduledTasks);
         startDueOperations();
@@ -61,9 +70,25 @@ public final class TaskDeadlines {
         leases.clear();
     }
 
+    /** Returns false if the lease of {@code task} does not fit into memory. */
+    public boolean canHoldLease(TaskRow task) {
+        if (task.leaseIndex >= 0 || leaseBudget.canHoldInheritedLease()) return true;
+        if (isDue(task)) return leaseBudget.canHoldExpiredLease() || leases.isEmpty() || !isDue(leases.getFirst());
+        return task.gatewayId != 0 && leaseBudget.canHoldNewLease();
+    }
+
+    public boolean isDue(TaskRow task) {
+        return task.record.deadlineMillis <= storage.tenure.getShardTimeMillis();
+    }
+
     public void addLease(TaskRow task) {
+        if (!canHoldLease(task)) {
+            requireNonNull(onLeaseOmitted).accept(task);
+            return;
+        }
         if (!leases.add(task)) return;
         storage.rows.pin(task);
+        storage.rows.pin(operations.partitions.getPartition(task));
         task.leaseWeight = 1 + task.getRecordKibibytes();
         leaseBudget.addLease(task.record.queueId, task.leaseWeight);
         wakeBy(task.record.deadlineMillis);
@@ -72,6 +97,7 @@ public final class TaskDeadlines {
     public void removeLease(TaskRow task) {
         if (!leases.remove(task)) return;
         storage.rows.unpin(task);
+        storage.rows.unpin(operations.partitions.getPartition(task));
         leaseBudget.removeLease(task.record.queueId, task.leaseWeight);
     }
 

@@ -299,10 +299,13 @@ public final class TaskLifecycle implements DeadlineHandler {
     @Override
     public Set<Long> findGroupsAwaitingReplay() {
         if (dataLoss.getEpoch() == 0) return Set.of();
-        return partitions.resident.getPartitions().stream()
-                .filter(partition ->
-                        partition.countTasks(TaskState.SCHEDULED) > 0 && replay.awaitsReplay(partition.getDescriptor()))
-                .map(partition -> partition.getDescriptor().getGroup().getGroupId())
+        return Stream.concat(
+                        partitions.evicted.getReplayDescriptors().stream(),
+                        partitions.resident.getPartitions().stream()
+                                .filter(partition -> partition.countTasks(TaskState.SCHEDULED) > 0)
+                                .map(QueuePartition::getDescriptor))
+                .filter(replay::awaitsReplay)
+                .map(queue -> queue.getGroup().getGroupId())
                 .collect(Collectors.toSet());
     }
 

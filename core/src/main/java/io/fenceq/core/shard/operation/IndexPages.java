@@ -14,8 +14,13 @@ public final class IndexPages {
 
     /** Returns the first rows of an index page, as many as a listing may load. */
     public static ReadResult.Rows limitPage(ReadResult.Rows page) {
+        return limitPage(page, MAX_PAGE_BYTES);
+    }
+
+    /** Ends {@code page} with the row whose task reaches {@code maxBytes} in memory. */
+    public static ReadResult.Rows limitPage(ReadResult.Rows page, int maxBytes) {
         int rowCount = 0;
-        for (long byteCount = 0; rowCount < page.rows().size() && byteCount < MAX_PAGE_BYTES; rowCount++) {
+        for (long byteCount = 0; rowCount < page.rows().size() && byteCount < maxBytes; rowCount++) {
             byteCount += TaskRow.estimateBytes(parsePointer(page.rows().get(rowCount)));
         }
         return rowCount == page.rows().size()

@@ -106,6 +106,12 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
         return false;
     }
 
+    /** Ends the reservation of an operation that leaves nothing for a commit, and so saves that commit. */
+    protected final void releaseMemory() {
+        scheduler.memory.releaseBytes(reservedBytes);
+        reservedBytes = 0;
+    }
+
     public final boolean isWaitingForMemory() {
         return isWaitingForMemory;
     }
@@ -117,11 +123,20 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     }
 
     public final TaskRow requireTask(ByteString key) {
-        return requireRow(key, TaskRow::new);
+        return requirePartitionsOf(requireRow(key, TaskRow::new));
     }
 
     public final TaskRow requireTask(TaskPointer pointer) {
-        return requireRow(pointer.getTaskRow(), pointer.getRecordKibibytes(), TaskRow::new);
+        return requirePartitionsOf(requireRow(pointer.getTaskRow(), pointer.getRecordKibibytes(), TaskRow::new));
+    }
+
+    /** The partitions of an unfinished or dead-lettered task are in memory unless they were evicted. */
+    private TaskRow requirePartitionsOf(TaskRow task) {
+        if (!scheduler.partitions.evicted.isEmpty() && task.exists() && !task.isRetired()) {
+            requirePartition(task.record.queueId);
+            if (task.record.originQueueId != 0) requirePartition(task.record.originQueueId);
+        }
+        return task;
     }
 
     /** Requires a task of the ready index, from a pointer that is current or whose row is in memory. */
@@ -193,12 +208,23 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
                 && requireMemory(valueBytes + Math.min(IndexPages.MAX_PAGE_BYTES, (long) maxRows * MAX_RECORD_BYTES))) {
             beginWait();
             scheduler.storage.tenure.afterCommit(
-                    () -> scheduler.storage.reader.scanRows(fromKey, toKey, maxRows, valueBytes, page -> {
-                        scanResult = page;
-                        endWait();
-                    }));
+                    () -> scheduler.storage.reader.scanRows(fromKey, toKey, maxRows, valueBytes, this::finishScan));
         }
         return scanResult;
+    }
+
+    /** Like {@link #requireScan}, but it reserves no memory, and the page may lack uncommitted changes. */
+    protected final ReadResult.@Nullable Rows requireCommittedRows(byte[] fromKey, byte[] toKey, int maxRows) {
+        if (scanResult == null) {
+            beginWait();
+            scheduler.storage.reader.scanRows(fromKey, toKey, maxRows, this::finishScan);
+        }
+        return scanResult;
+    }
+
+    private void finishScan(ReadResult.Rows page) {
+        scanResult = page;
+        endWait();
     }
 
     /** Like {@link #requireScan}, for a page of a catalog table. {@code pageToken} is the previous page's last name. */

@@ -16,7 +16,7 @@ public final class OperationScheduler {
     private static final long MAX_READ_WAIT_NANOS = 3 * SECOND;
 
     final ShardStorage storage;
-    final Partitions partitions;
+    public final Partitions partitions;
     final OperationMemory memory;
 
     // The operations that wait, oldest first.

@@ -41,6 +41,25 @@ public final class LeaseBudget {
         return false;
     }
 
+    void cancelWait(QueuePartition partition) {
+        if (!waitingPartitionsByQueueId.isEmpty()) waitingPartitionsByQueueId.remove(partition.getQueueId(), partition);
+    }
+
+    /** Returns whether a further lease of an earlier tenure fits into memory. These leave half of the budget to new leases. */
+    public boolean canHoldInheritedLease() {
+        return totalWeight <= maxWeight / 2;
+    }
+
+    /** New leases exceed the budget, because every queue gets one. */
+    public boolean canHoldNewLease() {
+        return totalWeight <= maxWeight + maxWeight / 8;
+    }
+
+    /** An expired lease stays in memory only until its task has changed its state. */
+    public boolean canHoldExpiredLease() {
+        return totalWeight <= maxWeight + maxWeight / 4;
+    }
+
     public int getTotalWeight() {
         return totalWeight;
     }

@@ -7,6 +7,9 @@ public interface PartitionListener {
     /** The partition has left memory. */
     void onPartitionRemoved(QueuePartition partition);
 
+    /** Returns whether dispatch is about to use the partition, which must therefore stay in memory. */
+    boolean isPartitionInDemand(QueuePartition partition);
+
     /** {@link ReadyTasks#isDispatchable} may have changed, or an index page has arrived. */
     void onTasksReady(QueuePartition partition);
 }

@@ -19,6 +19,9 @@ public interface PartitionOperations {
     /** Starts to lease the task of {@code pointer}, which was taken from the ready index. */
     PendingLease startLease(QueuePartition partition, TaskPointer pointer, LeaseGrant grant, @Nullable Permit permit);
 
+    /** Reads the partition of {@code queueId}, and then runs {@code onLoaded} unless the shard has closed. */
+    void startLoad(long queueId, Runnable onLoaded);
+
     /** Starts a pass of {@link SharedDelay} over the partition's delayed tasks. */
     void startRescheduling(QueuePartition partition, int passNumber);
 }

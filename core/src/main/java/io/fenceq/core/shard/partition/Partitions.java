@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.v1.TaskState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ public final class Partitions {
 
     public final ResidentPartitions resident;
     public final MoveTracker moveTracker = new MoveTracker();
+    public final EvictedPartitions evicted;
     final ShardStorage storage;
     final PartitionResources resources;
     final PartitionOperations operations;
@@ -41,7 +44,8 @@ public final class Partitions {
         this.operations = operations;
         this.listener = listener;
         idleRecords = new IdlePartitionCache(resources);
-        resident = new ResidentPartitions(storage, operations);
+        resident = new ResidentPartitions(storage, operations, resources.partitionBudget);
+        evicted = new EvictedPartitions(this, resources.evictedQueues, storage.getShardId());
     }
 
     public @Nullable QueuePartition findPartition(long queueId) {
@@ -58,7 +62,7 @@ public final class Partitions {
         return getPartition(task.record.getOriginQueueId());
     }
 
-    /** Returns a partition that is resident, or that the running operation has required. */
+    /** Returns the partition of a task that the running operation has required, or whose lease is in memory. */
     private QueuePartition getPartition(long queueId) {
         QueuePartition partition = partitionsByQueueId.get(queueId);
         checkState(partition != null && partition.isLoaded(), "the partition of queueId=%s is not in memory", queueId);
@@ -92,6 +96,20 @@ public final class Partitions {
         return partition;
     }
 
+    /** Removes a resident partition from memory, unless it is in use or has uncommitted changes. */
+    void evictIfUnused(QueuePartition partition) {
+        if (partition.isIdle() && operations.isShardOpen()) {
+            resident.releasePartition(partition);
+            storage.tenure.sealBatchIfFull();
+        } else if (partition.getPinCount() == 1
+                && partition.indexSequence <= storage.tenure.getConfirmedSequence()
+                && !partition.sharedDelay.hasOutdatedDelays
+                && !listener.isPartitionInDemand(partition)) {
+            evicted.addPartition(partition);
+            resident.evictPartition(partition);
+        }
+    }
+
     void removePartition(QueuePartition partition) {
         partitionsByQueueId.remove(partition.getQueueId());
         if (partition.isStoredAtFirstVersion() && !partition.isResident && !partition.hasDiscardedTaskKeys())
@@ -102,6 +120,7 @@ public final class Partitions {
     public void close() {
         List.copyOf(partitionsByQueueId.values()).forEach(storage.rows::evict);
         idleRecords.clear();
+        evicted.close();
     }
 
     private QueuePartition addPartition(long queueId) {
@@ -114,6 +133,8 @@ public final class Partitions {
     private final class PartitionRead {
         private final QueuePartition partition;
         private int pendingRowCount;
+        /** The row of the resident index, which is read only for an evicted partition. */
+        private @Nullable PartitionTotals countedTotals;
 
         PartitionRead(QueuePartition partition) {
             this.partition = partition;
@@ -125,7 +146,12 @@ public final class Partitions {
             List<Runnable> cancellations = List.of(
                     readRow(RowKeys.forPartition(queueId, RowKeys.DESCRIPTOR_SUFFIX), this::decodeDescriptor),
                     readRow(RowKeys.forPartition(queueId, RowKeys.RECORD_SUFFIX), partition::decode),
-                    readRow(RowKeys.forTombstone(queueId), this::decodeDescriptor));
+                    // An evicted partition has no tombstone.
+                    evicted.containsPartition(queueId)
+                            ? readRow(
+                                    RowKeys.forResidentPartition(queueId),
+                                    value -> countedTotals = RowValues.parseValue(PartitionTotals.parser(), value))
+                            : readRow(RowKeys.forTombstone(queueId), this::decodeDescriptor));
             partition.cancelLoad = () -> cancellations.forEach(Runnable::run);
         }
 
@@ -137,8 +163,18 @@ public final class Partitions {
             pendingRowCount++;
             return storage.reader.readRow(key, key.length, value -> {
                 if (value != null) decoder.accept(value);
-                if (--pendingRowCount == 0) storage.rows.finishLoad(partition);
+                if (--pendingRowCount == 0) finish();
             });
+        }
+
+        private void finish() {
+            if (evicted.containsPartition(partition.getQueueId())) {
+                checkState(countedTotals != null, "queueId=%s is not in the resident index", partition.getQueueId());
+                evicted.removePartition(partition);
+                resident.reloadPartition(partition, countedTotals);
+                if (partition.countTasks(TaskState.READY) > 0) partition.readyTasks.notifyListener();
+            }
+            storage.rows.finishLoad(partition);
         }
     }
 }

@@ -36,6 +36,8 @@ public final class QueuePartition extends Row {
 
     /** Maintained by {@link ResidentPartitions}. */
     boolean isResident;
+    /** The sequence of the commit that writes its row of the resident index. */
+    long indexSequence;
 
     private QueueDescriptor descriptor;
     private long storedVersion;
@@ -264,7 +266,7 @@ public final class QueuePartition extends Row {
         partitions.removePartition(this);
     }
 
-    private PartitionTotals computeTotals() {
+    PartitionTotals computeTotals() {
         // The record can be read before the descriptor, so the partition may still look absent.
         if (isDeleted()) return PartitionTotals.getDefaultInstance();
         return PartitionTotals.newBuilder()

@@ -21,6 +21,7 @@ public final class ReadyTasks {
     private final QueuePartition partition;
     private long minTaskId;
     private boolean isClosed;
+    private boolean isThrottled;
     private @Nullable PagedIndex pagedIndex;
     // Their tasks are still ready, but were taken from pagedIndex. Those that have ended are removed lazily.
     private @Nullable PriorityQueue<PendingLease> waitingLeases;
@@ -34,11 +35,16 @@ public final class ReadyTasks {
 
     /** Returns whether a task may be handed out now. If not, the shard's listener is told when that changes. */
     public boolean isDispatchable() {
-        if (countTasks() == 0
-                || partition.isPaused()
-                || getIndex().isEmpty()
-                || !partitions.resources.leaseBudget.admitLease(partition)) return false;
-        return !partition.hasRateLimit() || getLimiter().isAvailable();
+        if (countTasks() == 0 || partition.isPaused() || getIndex().isEmpty()) return false;
+        isThrottled = !partitions.resources.leaseBudget.admitLease(partition)
+                || (partition.hasRateLimit() && !getLimiter().isAvailable());
+        if (isThrottled) partitions.resources.evictedQueues.suspendQueue(partition.getQueueId());
+        return !isThrottled;
+    }
+
+    /** Returns whether the partition waits for the lease budget or for a rate limit. */
+    boolean isThrottled() {
+        return isThrottled;
     }
 
     /**
@@ -102,7 +108,10 @@ public final class ReadyTasks {
     }
 
     public void notifyListener() {
-        if (partitions.operations.isShardOpen()) partitions.listener.onTasksReady(partition);
+        if (isClosed || !partitions.operations.isShardOpen()) return;
+        isThrottled = false;
+        partitions.resources.evictedQueues.resumeQueue(partition.getQueueId());
+        partitions.listener.onTasksReady(partition);
     }
 
     void onSettingsChanged() {
@@ -123,6 +132,7 @@ public final class ReadyTasks {
         // The last commit of a hand-over is encoded after the index is discarded.
         updateMinTaskId();
         isClosed = true;
+        partitions.resources.leaseBudget.cancelWait(partition);
         closeLimiter();
         if (pagedIndex != null) pagedIndex.discard();
     }

@@ -16,7 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The partitions of one shard that stay in memory and that a takeover loads. Each has a row in the resident index.
+ * The partitions of one shard that a takeover loads. Each has a row in the resident index, and stays in memory unless it
+ * becomes one of the {@link EvictedPartitions}.
  *
  * <p>Invariant: a partition that has a task, other than a completed or cancelled one, is resident. Every change makes a
  * partition resident, and idle ones beyond a small number are released in the background.
@@ -35,6 +36,7 @@ public final class ResidentPartitions {
 
     private final ShardStorage storage;
     private final PartitionOperations operations;
+    private final PartitionBudget budget;
     private final Timers.Timer sweepTimer;
 
     /** Each partition's part of {@link #storedTotals}, in the order in which a sweep visits them. */
@@ -44,11 +46,15 @@ public final class ResidentPartitions {
     private final Map<Long, Optional<PartitionTotals>> changedRowsByQueueId = new LinkedHashMap<>();
 
     private PartitionTotals storedTotals = PartitionTotals.getDefaultInstance();
+    /** The change of the evicted partitions since they became resident. */
+    private final PartitionTotals.Builder evictedChange = PartitionTotals.newBuilder();
+
     private boolean areTotalsChanged;
     private boolean isRebuilding;
     private int additionsSinceSweep;
 
-    ResidentPartitions(ShardStorage storage, PartitionOperations operations) {
+    ResidentPartitions(ShardStorage storage, PartitionOperations operations, PartitionBudget budget) {
+        this.budget = budget;
         this.storage = storage;
         this.operations = operations;
         sweepTimer = storage.context.timers.create(this::releaseIdlePartitions);
@@ -58,9 +64,10 @@ public final class ResidentPartitions {
         return countedTotalsByPartition.keySet();
     }
 
-    /** Returns the totals of the stored partitions that are not resident. */
+    /** Returns the totals of the stored partitions that are evicted or not resident. */
     public PartitionTotals computeOtherTotals() {
         PartitionTotals.Builder totals = storedTotals.toBuilder();
+        addTotals(totals, evictedChange.build(), 1);
         for (PartitionTotals counted : countedTotalsByPartition.values()) addTotals(totals, counted, -1);
         return totals.build();
     }
@@ -73,6 +80,7 @@ public final class ResidentPartitions {
     public void loadPartition(QueuePartition partition, PartitionTotals countedTotals) {
         storage.rows.pin(partition);
         partition.isResident = true;
+        budget.addPartition(partition);
         countedTotalsByPartition.put(partition, countedTotals);
         if (countedTotalsByPartition.size() <= getMaxIdleCount()) return;
         // A sweep can cost a commit, so it waits for several partitions.
@@ -100,6 +108,23 @@ public final class ResidentPartitions {
         changeIndexRow(partition, Optional.of(countedTotals));
     }
 
+    /** Removes a partition from memory, but not from the index. Only its residence pins it. */
+    void evictPartition(QueuePartition partition) {
+        addTotals(evictedChange, partition.computeTotals(), 1);
+        addTotals(evictedChange, requireNonNull(countedTotalsByPartition.remove(partition)), -1);
+        budget.removePartition(partition);
+        storage.rows.unpin(partition);
+        // Not earlier, or IdlePartitionCache would record the partition.
+        partition.isResident = false;
+    }
+
+    /** Undoes {@link #evictPartition}. */
+    void reloadPartition(QueuePartition partition, PartitionTotals countedTotals) {
+        addTotals(evictedChange, partition.computeTotals(), -1);
+        addTotals(evictedChange, countedTotals, 1);
+        loadPartition(partition, countedTotals);
+    }
+
     /** Removes an idle or deleted partition. */
     void releasePartition(QueuePartition partition) {
         PartitionTotals.Builder totals = storedTotals.toBuilder();
@@ -108,6 +133,7 @@ public final class ResidentPartitions {
         storedTotals = totals.build();
         areTotalsChanged = true;
         changeIndexRow(partition, Optional.empty());
+        budget.removePartition(partition);
         storage.rows.unpin(partition);
     }
 
@@ -128,6 +154,7 @@ public final class ResidentPartitions {
 
     public void close() {
         sweepTimer.cancel();
+        getPartitions().forEach(budget::removePartition);
     }
 
     private void releaseIdlePartitions() {
@@ -158,6 +185,7 @@ public final class ResidentPartitions {
 
     private void changeIndexRow(QueuePartition partition, Optional<PartitionTotals> value) {
         changedRowsByQueueId.put(partition.getQueueId(), value);
+        partition.indexSequence = storage.tenure.getOpenSequence();
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 

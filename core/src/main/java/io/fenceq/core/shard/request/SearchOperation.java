@@ -32,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,19 +103,32 @@ final class SearchOperation extends RequestOperation {
                 .addAllScheduledPartitions(findScheduledPartitions()));
     }
 
-    /** A partition with scheduled tasks is always in memory. */
     private List<ScheduledPartition> findScheduledPartitions() {
-        return shard.getPartitions().stream()
+        Stream<ScheduledPartition> loaded = shard.getPartitions().stream()
                 .filter(partition -> partition.countTasks(TaskState.SCHEDULED) > 0
-                        && isSearchedQueue(partition.getQueueName())
-                        && partition.getIndex()
-                                == Partitioning.getPartition(search.getText(), partition.getPartitionCount()))
-                .map(partition -> ScheduledPartition.newBuilder()
-                        .setShard(shard.getId())
-                        .setQueueId(partition.getQueueId())
-                        .setMatch(createKeyMatch(partition.getDescriptor()))
-                        .build())
-                .toList();
+                        && isSearchedPartition(
+                                partition.getQueueName(), partition.getIndex(), partition.getPartitionCount()))
+                .map(partition ->
+                        createScheduledPartition(partition.getQueueId(), createKeyMatch(partition.getDescriptor())));
+        Stream<ScheduledPartition> evicted = shard.partitions
+                .evicted
+                .listQueuesWithScheduledTasks()
+                .filter(queue ->
+                        isSearchedPartition(queue.name, queue.getPartitionIndex(shard.getId()), queue.partitionCount))
+                .map(queue -> createScheduledPartition(queue.queueId, createKeyMatch(queue.groupName, queue.name)));
+        return Stream.concat(loaded, evicted).toList();
+    }
+
+    private boolean isSearchedPartition(String queue, int index, int partitionCount) {
+        return isSearchedQueue(queue) && index == Partitioning.getPartition(search.getText(), partitionCount);
+    }
+
+    private ScheduledPartition createScheduledPartition(long queueId, OrderingKeyMatch match) {
+        return ScheduledPartition.newBuilder()
+                .setShard(shard.getId())
+                .setQueueId(queueId)
+                .setMatch(match)
+                .build();
     }
 
     private boolean isSearchedQueue(String queue) {
@@ -122,9 +136,13 @@ final class SearchOperation extends RequestOperation {
     }
 
     private static OrderingKeyMatch createKeyMatch(QueueDescriptor queue) {
+        return createKeyMatch(queue.getGroup().getName(), queue.getName());
+    }
+
+    private static OrderingKeyMatch createKeyMatch(String orderingGroup, String queue) {
         return OrderingKeyMatch.newBuilder()
-                .setOrderingGroup(queue.getGroup().getName())
-                .setQueue(queue.getName())
+                .setOrderingGroup(orderingGroup)
+                .setQueue(queue)
                 .build();
     }
 

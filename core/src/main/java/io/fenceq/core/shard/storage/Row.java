@@ -67,6 +67,10 @@ public abstract class Row {
         storage.rows.markChanged(this);
     }
 
+    public final int getPinCount() {
+        return pinCount;
+    }
+
     public final boolean isLoaded() {
         return isLoaded;
     }

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.takeover;
 import static io.fenceq.core.common.Context.CATALOG_SHARD;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.common.primitives.Longs;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
@@ -20,6 +21,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.ReadResult;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Gives the partitions of a shard that may have lost commits the changes and deletions that the catalog has kept. It runs
@@ -41,7 +43,7 @@ final class PartitionReconciler {
 
     /** Waits for the {@link CatalogReconciler}, if the catalog is another shard and has a marker too. */
     void start() {
-        if (shard.getId() == CATALOG_SHARD || shard.getPartitions().isEmpty()) {
+        if (shard.getId() == CATALOG_SHARD || (shard.getPartitions().isEmpty() && shard.partitions.evicted.isEmpty())) {
             reconcilePartitions();
             return;
         }
@@ -52,7 +54,32 @@ final class PartitionReconciler {
     }
 
     private void reconcilePartitions() {
-        ReconciliationSteps.runAll(shard, List.copyOf(shard.getPartitions()), this::reconcilePartition, onEnd);
+        long[] queueIds = LongStream.concat(
+                        shard.getPartitions().stream().mapToLong(QueuePartition::getQueueId),
+                        shard.partitions.evicted.listQueues().mapToLong(queue -> queue.queueId))
+                .toArray();
+        ReconciliationSteps.runAll(shard, Longs.asList(queueIds), this::reconcileQueue, onEnd);
+    }
+
+    /** The operation keeps the partition in memory until it is reconciled. */
+    private void reconcileQueue(long queueId, Runnable onReconciled) {
+        shard.operations.execute(new Operation(shard.operations) {
+            private boolean isStarted;
+
+            @Override
+            public void run() {
+                if (!requireMemory(ShardLoader.PARTITION_LOAD_BYTES)) return;
+                QueuePartition partition = requirePartition(queueId);
+                if (isWaiting()) return;
+                if (isStarted) {
+                    onReconciled.run();
+                } else {
+                    isStarted = true;
+                    beginWait();
+                    reconcilePartition(partition, this::endWait);
+                }
+            }
+        });
     }
 
     private void reconcilePartition(QueuePartition partition, Runnable onReconciled) {

@@ -1,28 +1,23 @@
 package io.fenceq.core.shard.takeover;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.PartitionTotals;
-import io.fenceq.core.proto.TaskPointer;
-import io.fenceq.core.shard.LeaseNotices;
 import io.fenceq.core.shard.Shard;
-import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.partition.QueuePartition;
-import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.RangeScanner;
-import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -30,10 +25,11 @@ import java.util.Map;
  * {@link DataLossMarker} is reconciled with the other shards before it opens.
  */
 public final class ShardLoader {
-    private static final int MAX_PENDING_LOADS = 2_048;
+    /** The heap size of a partition and of its pending reads. */
+    static final int PARTITION_LOAD_BYTES = 2 << 10;
 
     private final Shard shard;
-    private final RangeScanner scanner;
+
     /** The rows of the resident index whose partitions are not loaded yet. */
     private final Map<Long, PartitionTotals> countedTotalsByQueueId = new LinkedHashMap<>();
 
@@ -42,13 +38,11 @@ public final class ShardLoader {
     /** If false, the index of resident partitions is rebuilt from all partitions. */
     private boolean hasValidIndex;
 
-    private int pendingLoadCount;
     private boolean hasDataLossMarker;
     private boolean hasFormatRow;
 
     private ShardLoader(Shard shard) {
         this.shard = shard;
-        scanner = new RangeScanner(shard.reader::scanRows, shard.context.options.maxPageRows());
     }
 
     /** Opens a new {@code shard}, which was acquired with {@code lease}. */
@@ -70,12 +64,20 @@ public final class ShardLoader {
     private void scanPage(byte[] fromKey) {
         byte[] toKey = RowKeys.forTable(RowKeys.PARTITION + 1);
         shard.reader.scanRows(fromKey, toKey, shard.context.options.maxPageRows(), page -> {
-            page.rows().forEach(this::loadRow);
+            for (ReadResult.Row row : page.rows()) {
+                loadRow(row);
+                if (hasValidIndex && page.hasMore()) {
+                    loadIndexPage(RowKeys.forResidentPartition(0));
+                    return;
+                }
+            }
             byte[] nextKey = RangeScanner.getNextPageKey(page);
-            if (nextKey != null && (!hasValidIndex || nextKey[0] != RowKeys.PARTITION)) {
-                scanPage(nextKey);
+            if (nextKey != null) {
+                // A partition that is added to the index can be evicted only after its commit.
+                if (nextKey[0] == RowKeys.PARTITION) shard.tenure.afterCommit(() -> scanPage(nextKey));
+                else scanPage(nextKey);
             } else if (hasValidIndex) {
-                loadRemainingPartitions();
+                openShard();
             } else {
                 shard.partitions.resident.finishRebuild();
                 if (hasDataLossMarker) reconcileShard();
@@ -84,23 +86,35 @@ public final class ShardLoader {
         });
     }
 
-    private void loadRemainingPartitions() {
-        while (pendingLoadCount < MAX_PENDING_LOADS && !countedTotalsByQueueId.isEmpty()) {
-            long queueId = countedTotalsByQueueId.keySet().iterator().next();
-            PartitionTotals countedTotals = requireNonNull(countedTotalsByQueueId.remove(queueId));
-            pendingLoadCount++;
-            shard.operations.execute(new Operation(shard.operations) {
-                @Override
-                public void run() {
-                    QueuePartition partition = requirePartition(queueId);
-                    if (isWaiting()) return;
-                    shard.partitions.resident.loadPartition(partition, countedTotals);
-                    pendingLoadCount--;
-                    loadRemainingPartitions();
-                }
-            });
-        }
-        if (pendingLoadCount == 0) openShard();
+    /** Loads the partitions of one page of the resident index, and continues with the next page. */
+    private void loadIndexPage(byte[] fromKey) {
+        int pageRows = shard.context.options.maxPageRows();
+        shard.operations.execute(new Operation(shard.operations) {
+            @Override
+            public void run() {
+                if (!requireMemory((long) pageRows * PARTITION_LOAD_BYTES)) return;
+                ReadResult.Rows page = requireCommittedRows(fromKey, RowKeys.forTable(RowKeys.PARTITION), pageRows);
+                if (page == null) return;
+                List<QueuePartition> partitions = page.rows().stream()
+                        .map(row -> requirePartition(parseQueueId(row)))
+                        .toList();
+                if (isWaiting()) return;
+                for (int index = 0; index < partitions.size(); index++)
+                    shard.partitions.resident.loadPartition(
+                            partitions.get(index),
+                            RowValues.parseValue(
+                                    PartitionTotals.parser(),
+                                    page.rows().get(index).value()));
+                releaseMemory();
+                byte[] nextKey = RangeScanner.getNextPageKey(page);
+                if (nextKey == null) openShard();
+                else loadIndexPage(nextKey);
+            }
+        });
+    }
+
+    private static long parseQueueId(ReadResult.Row indexRow) {
+        return ByteBuffer.wrap(indexRow.key()).getLong(RowKeys.forPartitionTotals().length);
     }
 
     private void reconcileShard() {
@@ -115,10 +129,8 @@ public final class ShardLoader {
     }
 
     private void openShard() {
-        boolean hasLeases = shard.hasTasks(TaskState.LEASED);
         shard.open();
         shard.getPartitions().forEach(partition -> partition.sharedDelay.rescheduleIfOutdated());
-        if (hasLeases) scanner.scanTable(RowKeys.getStateTable(TaskState.LEASED), this::loadLease, () -> {});
     }
 
     private void loadRow(ReadResult.Row row) {
@@ -153,12 +165,11 @@ public final class ShardLoader {
 
     private void loadIndexRow(ReadResult.Row row) {
         PartitionTotals totals = RowValues.parseValue(PartitionTotals.parser(), row.value());
-        int prefixLength = RowKeys.forPartitionTotals().length;
-        if (row.key().length == prefixLength) {
+        if (row.key().length == RowKeys.forPartitionTotals().length) {
             hasValidIndex = true;
             shard.partitions.resident.loadTotals(totals);
         } else if (hasValidIndex) {
-            countedTotalsByQueueId.put(ByteBuffer.wrap(row.key()).getLong(prefixLength), totals);
+            countedTotalsByQueueId.put(parseQueueId(row), totals);
         }
     }
 
@@ -172,18 +183,5 @@ public final class ShardLoader {
             shard.partitions.resident.addPartition(partition, PartitionTotals.getDefaultInstance());
             shard.tenure.sealBatchIfFull();
         }
-    }
-
-    private void loadLease(ReadResult.Row row) {
-        TaskPointer pointer = IndexPages.parsePointer(row);
-        shard.operations.execute(new Operation(shard.operations) {
-            @Override
-            public void run() {
-                TaskRow task = requireTask(pointer);
-                if (isWaiting() || task.getState() != TaskState.LEASED) return;
-                shard.lifecycle.deadlines.addLease(task);
-                LeaseNotices.sendNotice(shard, task);
-            }
-        });
     }
 }

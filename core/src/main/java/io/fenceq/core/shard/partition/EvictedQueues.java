@@ -1,0 +1,95 @@
+package io.fenceq.core.shard.partition;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.proto.QueueDescriptor;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queues of which an owner has evicted partitions.
+ *
+ * <p>A queue that a rate limit or the lease budget holds back is suspended, because loading more of its partitions
+ * would yield no task. It resumes when one of its partitions in memory is woken, or else in turn by a timer.
+ */
+public final class EvictedQueues {
+    private static final long RESUME_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final int MAX_RESUMED_QUEUES = 100;
+
+    final int shardCount;
+    /** The shards that have evicted partitions. */
+    final Map<Integer, EvictedPartitions> partitionsByShardId = new HashMap<>();
+
+    private final Long2ObjectLinkedOpenHashMap<EvictedQueue> queuesById = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongLinkedOpenHashSet suspendedQueueIds = new LongLinkedOpenHashSet();
+    private final Timers.Timer resumeTimer;
+    private final Consumer<EvictedQueue> listener;
+
+    /** {@code listener} receives each queue whose {@link EvictedQueue#hasDispatchableTasks} may have changed. */
+    EvictedQueues(Context context, Consumer<EvictedQueue> listener) {
+        this.listener = listener;
+        shardCount = context.layout.getShardCount();
+        resumeTimer = context.timers.create(this::resumeOldestQueues);
+    }
+
+    Collection<EvictedQueue> getQueues() {
+        return queuesById.values();
+    }
+
+    @Nullable
+    EvictedQueue findQueue(long queueId) {
+        return queuesById.get(queueId);
+    }
+
+    EvictedQueue getOrAddQueue(QueueDescriptor descriptor) {
+        return queuesById.computeIfAbsent(descriptor.getQueueId(), queueId -> new EvictedQueue(this, descriptor));
+    }
+
+    /** Call after changing the flags of {@code queue}. */
+    void publishQueue(EvictedQueue queue) {
+        if (queue.isEmpty()) {
+            queuesById.remove(queue.queueId);
+            suspendedQueueIds.remove(queue.queueId);
+        }
+        listener.accept(queue);
+    }
+
+    void loadPartition(int shardId, long queueId) {
+        requireNonNull(partitionsByShardId.get(shardId)).startLoad(queueId);
+    }
+
+    /** Starts to load up to {@code maxCount} partitions, from the queues in turn. */
+    void loadPartitions(int maxCount) {
+        for (int count = 0; count < maxCount && !queuesById.isEmpty(); count++)
+            queuesById.getAndMoveToLast(queuesById.firstLongKey()).loadPartition(EvictedQueue.Flag.EVICTED);
+    }
+
+    boolean isSuspended(long queueId) {
+        return suspendedQueueIds.contains(queueId);
+    }
+
+    void suspendQueue(long queueId) {
+        EvictedQueue queue = findQueue(queueId);
+        if (queue == null || !suspendedQueueIds.add(queueId)) return;
+        resumeTimer.scheduleWithin(RESUME_INTERVAL_NANOS);
+        listener.accept(queue);
+    }
+
+    void resumeQueue(long queueId) {
+        if (suspendedQueueIds.remove(queueId)) listener.accept(requireNonNull(findQueue(queueId)));
+    }
+
+    private void resumeOldestQueues() {
+        for (int count = 0; count < MAX_RESUMED_QUEUES && !suspendedQueueIds.isEmpty(); count++)
+            resumeQueue(suspendedQueueIds.firstLong());
+        if (!suspendedQueueIds.isEmpty()) resumeTimer.scheduleWithin(RESUME_INTERVAL_NANOS);
+    }
+}

@@ -1,0 +1,66 @@
+package io.fenceq.core.shard.partition;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Limits the resident partitions that one owner has in memory. Above three quarters of the limit it releases idle ones,
+ * above the limit it evicts others that are not in use, oldest first, and below half of the limit it loads those again.
+ */
+final class PartitionBudget {
+    private static final long CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final int PARTITIONS_PER_CHECK = 512;
+    /** Keeps evictions ahead of additions, although most visited partitions may be in use. */
+    private static final int VISITS_PER_ADDITION = 8;
+
+    private final Set<QueuePartition> partitions = new LinkedHashSet<>();
+    private final EvictedQueues evictedQueues;
+    private final Timers.Timer checkTimer;
+    private final Timers.Timer trimTimer;
+    private final int maxCount;
+    private int excessAdditionCount;
+
+    PartitionBudget(Context context, EvictedQueues evictedQueues) {
+        this.evictedQueues = evictedQueues;
+        maxCount = context.options.getMaxPartitions();
+        checkTimer = context.timers.create(this::checkPartitions);
+        // Only timers evict, so a partition never leaves memory while an operation runs.
+        trimTimer = context.timers.create(() -> trimPartitions(VISITS_PER_ADDITION * excessAdditionCount));
+    }
+
+    void addPartition(QueuePartition partition) {
+        partitions.add(partition);
+        if (!isNearlyFull()) return;
+        checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
+        excessAdditionCount++;
+        trimTimer.scheduleWithin(0);
+    }
+
+    void removePartition(QueuePartition partition) {
+        partitions.remove(partition);
+    }
+
+    private boolean isNearlyFull() {
+        return partitions.size() > maxCount - maxCount / 4;
+    }
+
+    private void checkPartitions() {
+        trimPartitions(PARTITIONS_PER_CHECK);
+        evictedQueues.loadPartitions(Math.min(PARTITIONS_PER_CHECK, maxCount / 2 - partitions.size()));
+        if (isNearlyFull() || !evictedQueues.getQueues().isEmpty()) checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
+    }
+
+    private void trimPartitions(int maxVisitCount) {
+        excessAdditionCount = 0;
+        for (int count = Math.min(maxVisitCount, partitions.size()); count > 0 && isNearlyFull(); count--) {
+            QueuePartition partition = partitions.iterator().next();
+            partitions.remove(partition);
+            partitions.add(partition);
+            if (partition.isIdle() || partitions.size() > maxCount) partition.partitions.evictIfUnused(partition);
+        }
+    }
+}

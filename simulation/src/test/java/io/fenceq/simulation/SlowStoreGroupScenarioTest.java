@@ -1,7 +1,6 @@
 package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -23,7 +22,7 @@ class SlowStoreGroupScenarioTest {
 
     @Test
     void drainsTheFirstGroupWhileTheSecondIsSlow() {
-        expectFailure("handled tasks of the healthy group", () -> assertFirstGroupDrains(SECOND * 9 / 10, 3 * SECOND));
+        assertFirstGroupDrains(SECOND * 9 / 10, 3 * SECOND);
     }
 
     @Test
@@ -31,8 +30,54 @@ class SlowStoreGroupScenarioTest {
         assertFirstGroupDrains(600 * SECOND, 60 * SECOND);
     }
 
+    @Test
+    void drainsTheSecondGroupWhileTheFirstIsUnavailable() {
+        assertHealthyGroupDrains(1, 1, 600 * SECOND, 6 * SECOND);
+    }
+
+    @Test
+    void drainsTheFirstGroupWhileAnotherBrokersGroupIsSlow() {
+        assertHealthyGroupDrains(2, 0, SECOND * 9 / 10, 3 * SECOND);
+    }
+
+    /** The slow group alone has a backlog, and must leave a slot for each task that the other group receives. */
+    @Test
+    void keepsASlotForTheHealthyGroupAndServesTheSlowOne() {
+        var scenario = createBacklogs(1, 0, SECOND * 9 / 10);
+        Multiset<String> handledQueues = startWorker(scenario);
+        scenario.scheduler.runFor(3 * SECOND);
+        for (int index = 1; index <= 90; index++) {
+            enqueueTask(scenario, "group-0", TASKS_PER_QUEUE + index);
+            scenario.scheduler.runFor(SECOND / 10);
+            assertEquals(TASKS_PER_QUEUE + index, handledQueues.count("group-0"));
+        }
+        scenario.runUntil(() -> handledQueues.count("group-1") == TASKS_PER_QUEUE);
+    }
+
     private static void assertFirstGroupDrains(long secondGroupDelayNanos, long timeoutNanos) {
-        var scenario = new Scenario(1, 2, 2);
+        assertHealthyGroupDrains(1, 0, secondGroupDelayNanos, timeoutNanos);
+    }
+
+    private static void assertHealthyGroupDrains(
+            int brokerCount, int healthyGroup, long delayNanos, long timeoutNanos) {
+        var scenario = createBacklogs(brokerCount, healthyGroup, delayNanos);
+        Multiset<String> handledQueues = startWorker(scenario);
+        scenario.scheduler.runFor(timeoutNanos);
+
+        assertEquals(
+                TASKS_PER_QUEUE, handledQueues.count("group-" + healthyGroup), "handled tasks of the healthy group");
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> false);
+        scenario.runUntil(scenario.cluster.getState()::isDrained);
+    }
+
+    private static void enqueueTask(Scenario scenario, String queue, int index) {
+        Request.Builder enqueue = Scenario.createEnqueue("key" + index, queue + "-task" + index);
+        enqueue.getEnqueueTaskBuilder().setQueue(queue);
+        assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
+    }
+
+    private static Scenario createBacklogs(int brokerCount, int healthyGroup, long delayNanos) {
+        var scenario = new Scenario(brokerCount, 2, 2);
         for (int group = 0; group < 2; group++) {
             String queue = "group-" + group;
             Request.Builder creation = Request.newBuilder();
@@ -41,17 +86,17 @@ class SlowStoreGroupScenarioTest {
                     .setOrderingGroup(queue)
                     .setPartitionCount(1);
             assertTrue(scenario.call(scenario.getOwner(), creation).hasCreateQueue());
-            for (int index = 0; index < TASKS_PER_QUEUE; index++) {
-                Request.Builder enqueue = Scenario.createEnqueue("key" + index, queue + "-task" + index);
-                enqueue.getEnqueueTaskBuilder().setQueue(queue);
-                assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
-            }
+            for (int index = 0; index < TASKS_PER_QUEUE; index++) enqueueTask(scenario, queue, index);
         }
         scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
-            if (operations.get(0).shard() == 0) return false;
-            scenario.scheduler.schedule(secondGroupDelayNanos, delivery);
+            if (operations.get(0).shard() == healthyGroup) return false;
+            scenario.scheduler.schedule(delayNanos, delivery);
             return true;
         });
+        return scenario;
+    }
+
+    private static Multiset<String> startWorker(Scenario scenario) {
 
         Multiset<String> handledQueues = HashMultiset.create();
         scenario.startWorker(
@@ -60,10 +105,6 @@ class SlowStoreGroupScenarioTest {
                 "group-*",
                 WorkerOptions.getDefaults().withConcurrency(4),
                 task -> CompletableFuture.completedFuture(handledQueues.add(task.queue())));
-        scenario.scheduler.runFor(timeoutNanos);
-
-        assertEquals(TASKS_PER_QUEUE, handledQueues.count("group-0"), "handled tasks of the healthy group");
-        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> false);
-        scenario.runUntil(scenario.cluster.getState()::isDrained);
+        return handledQueues;
     }
 }

@@ -112,13 +112,14 @@ final class RequestPipeline<O, R> {
     private double retryBudget = MAX_RETRY_BUDGET;
     private int consecutiveOverdueCount;
     private long sentCount;
-    private long answeredCount;
+
     private long lateLatencyNanos;
     // Whether operations did not fit into the last request.
     private boolean isBacklogged;
     private boolean hasNewResults;
     private boolean hasRetry;
     private long lastLatencyNanos;
+    private long minLatencyNanos;
     private long intervalNanos;
 
     RequestPipeline(Context context, BiConsumer<List<O>, Consumer<List<R>>> sender, Kind kind) {
@@ -136,14 +137,16 @@ final class RequestPipeline<O, R> {
         sources.add(source);
     }
 
-    /** Returns the number of requests that have had a definite result. */
-    long getAnsweredCount() {
-        return answeredCount;
-    }
-
     /** Returns whether a request has become overdue since the last definite result. */
     boolean isOverdue() {
         return consecutiveOverdueCount > 0;
+    }
+
+    /** Returns the lowest latency of the definite results since the last call, or 0 if there was none. */
+    long pollMinLatencyNanos() {
+        long latencyNanos = minLatencyNanos;
+        minLatencyNanos = 0;
+        return latencyNanos;
     }
 
     /** Returns whether results have arrived since the last call. */
@@ -252,6 +255,7 @@ final class RequestPipeline<O, R> {
         long latencyNanos = context.getNanos() - request.sentNanos;
         context.metrics.recordLatency(kind.latency(), latencyNanos);
         lastLatencyNanos = latencyNanos;
+        if (minLatencyNanos == 0 || latencyNanos < minLatencyNanos) minLatencyNanos = Math.max(1, latencyNanos);
         pacer.recordLatency(context.getNanos(), latencyNanos);
         // Equal steps up and down converge on the median. A larger step follows a sudden slowdown.
         boolean isSlowdown = latencyNanos > (retryBudget < 1 ? 2 : 16) * medianNanos;
@@ -264,7 +268,7 @@ final class RequestPipeline<O, R> {
         for (; kind.isWrite() && index > 0 && retryBudget >= 1; index--) markOverdue(inFlight.get(0));
         if (!stalled.isEmpty()) stalled.removeIf(other -> other.number < request.number);
         consecutiveOverdueCount = 0;
-        answeredCount++;
+
         deadlineTimer.cancel();
         for (Request<O, R> other : inFlight) deadlineTimer.scheduleBy(other.deadlineNanos + getDeadlineExtension());
     }

@@ -4,17 +4,20 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Finds the store groups that answer none of an owner's writes. Heartbeats prove only the path to the membership's
  * group, so without a report the owner would keep shards that it cannot serve.
+ *
+ * <p>It also compares the groups with each other, because a slow or failed one holds credits that the others could use.
  */
 public final class StoreGroupMonitor {
     private static final long CHECK_INTERVAL_NANOS = 500 * MILLISECOND;
@@ -22,26 +25,46 @@ public final class StoreGroupMonitor {
     /** Longer than an election, and below a call's timeout. Counting checks ignores a pause of this process. */
     private static final int SILENT_CHECKS_BEFORE_REPORT = 6;
 
+    /** A single silent check can be a lost request. */
+    private static final int SILENT_CHECKS_BEFORE_SLOW = 2;
+    /** Fewer answers of other groups can come from the beginning and the end of an outage of the whole store. */
+    private static final int OTHER_ANSWERS_BEFORE_FAILURE = 4;
+    // A group is slow while all answers of one check took this long, and this many times as long as another group's.
+    private static final long MIN_SLOW_LATENCY_NANOS = 100 * MILLISECOND;
+    private static final int MIN_SLOW_FACTOR = 4;
+    private static final int CHECKS_BEFORE_RECOVERY = 4;
+
+    public interface Listener {
+        /** Receives the groups that answer no write although heartbeats are answered, whenever they change. */
+        void onUnreachableGroups(List<Integer> groups);
+
+        /** Receives the slow groups whenever they change. */
+        void onSlowGroups(List<Integer> groups);
+
+        /** {@code group} answers no write although another group does. Unlike a report, this needs no heartbeats. */
+        void onGroupFailed(int group);
+    }
+
     private final Context context;
     private final BooleanSupplier isViewFresh;
-    private final Consumer<List<Integer>> reporter;
+    private final Listener listener;
     private final List<GroupProbe> probes = new ArrayList<>();
     private final Timers.Timer checkTimer;
     private List<Integer> reportedGroups = List.of();
+    private List<Integer> slowGroups = List.of();
+    private int nextProbeIndex;
 
-    /** {@code reporter} receives the unreachable groups whenever they change. */
     public StoreGroupMonitor(
-            Context context, StorePipelines pipelines, BooleanSupplier isViewFresh, Consumer<List<Integer>> reporter) {
+            Context context, StorePipelines pipelines, BooleanSupplier isViewFresh, Listener listener) {
         this.context = context;
         this.isViewFresh = isViewFresh;
-        this.reporter = reporter;
-        // Group 0 holds the membership.
-        for (int index = 1; index < context.layout.groupCount(); index++) {
+        this.listener = listener;
+        for (int index = 0; index < context.layout.groupCount(); index++) {
             int group = index;
             IntStream.range(0, context.layout.getShardCount())
                     .filter(shard -> context.layout.getGroup(shard) == group)
                     .findFirst()
-                    .ifPresent(shard -> probes.add(new GroupProbe(pipelines.getWritePipeline(shard), shard)));
+                    .ifPresent(shard -> probes.add(new GroupProbe(pipelines, shard)));
         }
         checkTimer = context.timers.create(this::checkGroups);
     }
@@ -53,14 +76,52 @@ public final class StoreGroupMonitor {
     private void checkGroups() {
         List<Integer> groups = new ArrayList<>();
         for (GroupProbe probe : probes) {
-            if (probe.countSilentCheck() < SILENT_CHECKS_BEFORE_REPORT) continue;
-            groups.add(context.layout.getGroup(probe.shard));
+            probe.recordCheck();
+            // Group 0 holds the membership.
+            if (probe.group == 0 || probe.unreachableCheckCount < SILENT_CHECKS_BEFORE_REPORT) continue;
+            groups.add(probe.group);
             // The owner loses the group's shards, so nothing else would show that the group is reachable again.
             probe.pipeline.schedule(probe);
         }
-        if (!groups.equals(reportedGroups)) reporter.accept(groups);
+        if (!groups.equals(reportedGroups)) listener.onUnreachableGroups(groups);
         reportedGroups = groups;
+        if (probes.size() > 1) compareGroups();
         start();
+    }
+
+    private void compareGroups() {
+        long bestLatencyNanos = probes.stream()
+                .mapToLong(probe -> probe.latencyNanos)
+                .filter(latencyNanos -> latencyNanos > 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        boolean hasAnyAnswered = probes.stream().anyMatch(probe -> probe.hasAnswered);
+        List<Integer> groups = new ArrayList<>();
+        for (GroupProbe probe : probes) {
+            boolean isSlow = probe.latencyNanos > MIN_SLOW_LATENCY_NANOS
+                    && probe.latencyNanos / MIN_SLOW_FACTOR > bestLatencyNanos;
+            probe.remainingSlowChecks = isSlow ? CHECKS_BEFORE_RECOVERY : Math.max(0, probe.remainingSlowChecks - 1);
+            if (probe.remainingSlowChecks > 0) groups.add(probe.group);
+            if (probe.silentCheckCount > 0 && hasAnyAnswered) probe.otherAnswerCount++;
+            if (probe.silentCheckCount >= SILENT_CHECKS_BEFORE_REPORT
+                    && probe.otherAnswerCount >= OTHER_ANSWERS_BEFORE_FAILURE) listener.onGroupFailed(probe.group);
+        }
+        if (!groups.equals(slowGroups)) listener.onSlowGroups(groups);
+        slowGroups = groups;
+        if (probes.stream()
+                .anyMatch(probe -> probe.silentCheckCount > 0 || probe.latencyNanos > MIN_SLOW_LATENCY_NANOS))
+            probeNextGroup();
+    }
+
+    /** Gives the comparison a current latency of one group, which may be idle. */
+    private void probeNextGroup() {
+        for (int count = 0; count < probes.size(); count++) {
+            nextProbeIndex = (nextProbeIndex + 1) % probes.size();
+            GroupProbe probe = probes.get(nextProbeIndex);
+            if (probe.silentCheckCount > 0) continue;
+            probe.pipeline.schedule(probe);
+            return;
+        }
     }
 
     /** Sends an acquisition whose condition never holds. */
@@ -68,32 +129,57 @@ public final class StoreGroupMonitor {
             implements RequestPipeline.ResultHandler<WriteResult> {
         final RequestPipeline<WriteOperation, WriteResult> pipeline;
         final int shard;
-        private long answeredCount;
-        private int silentCheckCount;
+        final int group;
+        private final RequestPipeline<ReadOperation, ReadResult> readPipeline;
+        boolean hasAnswered;
+        // Since the last answer: the checks at which a write was overdue, those of them at which heartbeats were
+        // answered,
+        // and those at which another group had answered.
+        int silentCheckCount;
+        int unreachableCheckCount;
+        int otherAnswerCount;
+        /** Of the last check with an answer. It is 0 before the first, and {@code Long.MAX_VALUE} while the group is silent. */
+        long latencyNanos;
 
-        GroupProbe(RequestPipeline<WriteOperation, WriteResult> pipeline, int shard) {
-            this.pipeline = pipeline;
+        int remainingSlowChecks;
+        /** A lost probe must be repeated, or an idle group would stay silent. */
+        private boolean isUnanswered;
+
+        GroupProbe(StorePipelines pipelines, int shard) {
+            pipeline = pipelines.getWritePipeline(shard);
+            readPipeline = pipelines.getReadPipeline(shard);
             this.shard = shard;
+            group = context.layout.getGroup(shard);
         }
 
-        /** Returns the checks since the last answer at which a write was overdue although heartbeats were answered. */
-        int countSilentCheck() {
-            if (pipeline.getAnsweredCount() != answeredCount) silentCheckCount = 0;
-            else if (pipeline.isOverdue() && isViewFresh.getAsBoolean()) silentCheckCount++;
-            answeredCount = pipeline.getAnsweredCount();
-            return silentCheckCount;
+        void recordCheck() {
+            long writeLatencyNanos = pipeline.pollMinLatencyNanos();
+            hasAnswered = writeLatencyNanos > 0;
+            if (hasAnswered) {
+                latencyNanos = Math.max(writeLatencyNanos, readPipeline.pollMinLatencyNanos());
+                silentCheckCount = 0;
+                unreachableCheckCount = 0;
+                otherAnswerCount = 0;
+            } else if (pipeline.isOverdue()) {
+                if (++silentCheckCount >= SILENT_CHECKS_BEFORE_SLOW) latencyNanos = Long.MAX_VALUE;
+                if (isViewFresh.getAsBoolean()) unreachableCheckCount++;
+                if (isUnanswered) pipeline.schedule(this);
+            }
         }
 
         @Override
         boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
             long owner = context.createRandomId();
+            isUnanswered = true;
             request.add(
                     new WriteOperation.AcquireLease(shard, owner, Long.MAX_VALUE - 1, context.nodeName, 0), 0, this);
             return false;
         }
 
         @Override
-        public void onResult(WriteResult result) {}
+        public void onResult(WriteResult result) {
+            isUnanswered = false;
+        }
 
         @Override
         public void onOverdue() {}

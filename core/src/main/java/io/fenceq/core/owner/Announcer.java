@@ -53,6 +53,10 @@ final class Announcer {
     /** These had no free credit, and pull as soon as they have one. */
     private final Set<Subscriber> overdue = new LinkedHashSet<>();
 
+    /** These have an announcement of slow tasks only. They count as unannounced while other tasks are ready. */
+    private final Set<Subscriber> toldOfSlowTasks = new LinkedHashSet<>();
+
+    private Announcement.SlowTasks slowTasks = Announcement.SlowTasks.NONE;
     /** Announced subscribers that have pulled since, and so need a new number. */
     private final List<Subscriber> pullingSubscribers = new ArrayList<>();
 
@@ -107,6 +111,7 @@ final class Announcer {
 
     /** Tells {@code subscriber} how many tasks lack a credit, even if none does. */
     void answerProbe(Subscriber subscriber, int taskCount) {
+        updateSlowTasks();
         clearAnnouncement(subscriber);
         addSubscriber(subscriber);
         if (taskCount > 0) announceTasks(subscriber, taskCount);
@@ -115,6 +120,7 @@ final class Announcer {
     }
 
     void updateAnnouncements() {
+        updateSlowTasks();
         if (subscription.findReadySelector() == null) waitStartNanos = NOT_WAITING;
         else if (waitStartNanos == NOT_WAITING) waitStartNanos = context.getNanos();
         if (subscription.lacksCredits()) {
@@ -127,6 +133,7 @@ final class Announcer {
             retractAnnouncements(announcedLocal);
             retractAnnouncements(awaited);
             retractAnnouncements(overdue);
+            retractAnnouncements(toldOfSlowTasks);
             localTimer.cancel();
             timeoutTimer.cancel();
         }
@@ -134,6 +141,26 @@ final class Announcer {
             if (getUnannounced(subscriber).contains(subscriber)) sendTaskCount(subscriber, 0);
         }
         pullingSubscribers.clear();
+    }
+
+    /** A gateway can leave an announcement of slow tasks unanswered although it has a credit for other tasks. */
+    private void updateSlowTasks() {
+        boolean wereAllSlow = slowTasks == Announcement.SlowTasks.ALL;
+        slowTasks = subscription.classifySlowTasks();
+        if (wereAllSlow == (slowTasks == Announcement.SlowTasks.ALL)) return;
+        if (wereAllSlow) {
+            for (Set<Subscriber> subscribers : List.of(announcedLocal, awaited, overdue)) {
+                toldOfSlowTasks.addAll(subscribers);
+                subscribers.clear();
+            }
+            toldOfSlowTasks.forEach(this::addSubscriber);
+        } else {
+            for (Subscriber subscriber : toldOfSlowTasks) {
+                getUnannounced(subscriber).remove(subscriber);
+                (subscriber.isLocal() ? announcedLocal : overdue).add(subscriber);
+            }
+            toldOfSlowTasks.clear();
+        }
     }
 
     private void announceToOtherBrokers(int taskCount) {
@@ -197,6 +224,7 @@ final class Announcer {
 
     private void announceTasks(Subscriber subscriber, int taskCount) {
         getUnannounced(subscriber).remove(subscriber);
+        toldOfSlowTasks.remove(subscriber);
         (subscriber.isLocal() ? announcedLocal : awaited).add(subscriber);
         subscriber.announcedNanos = context.getNanos();
         subscriber.isUnmeasured = !subscriber.isLocal();
@@ -209,7 +237,7 @@ final class Announcer {
         for (Iterator<Subscriber> iterator = subscribers.iterator(); iterator.hasNext(); ) {
             Subscriber subscriber = iterator.next();
             // Its poll would return nothing, although the tasks are only being read.
-            if (subscriber.isProbeAnswered && subscription.awaitPages() > 0) continue;
+            if (subscriber.isProbeAnswered && subscription.awaitPages(true) > 0) continue;
             iterator.remove();
             sendTaskCount(subscriber, 0);
             addSubscriber(subscriber);
@@ -217,7 +245,10 @@ final class Announcer {
     }
 
     private boolean clearAnnouncement(Subscriber subscriber) {
-        return announcedLocal.remove(subscriber) || awaited.remove(subscriber) || overdue.remove(subscriber);
+        return announcedLocal.remove(subscriber)
+                || awaited.remove(subscriber)
+                || overdue.remove(subscriber)
+                || toldOfSlowTasks.remove(subscriber);
     }
 
     private long getOldestDeadlineNanos() {
@@ -225,13 +256,14 @@ final class Announcer {
                 + dispatcher.getLatency(false).getTimeoutNanos();
     }
 
-    private static void sendTaskCount(Subscriber subscriber, int taskCount) {
+    private void sendTaskCount(Subscriber subscriber, int taskCount) {
         subscriber
                 .connection
                 .append()
                 .addAnnouncements(Announcement.newBuilder()
                         .setPoolId(subscriber.poolId)
                         .setTaskCount(taskCount)
+                        .setSlowTasks(slowTasks)
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }
 }

@@ -48,6 +48,7 @@ final class Dispatcher {
     private final Timers.Timer prefetchTimer;
     // A cache for lease notices, which is valid until a subscriber joins or leaves.
     private Map<Selector, Set<GatewayConnection>> connectionsBySelector = new HashMap<>();
+    private List<Integer> slowGroups = List.of();
     private int reservedCount;
     private long reservedBytes;
 
@@ -60,6 +61,19 @@ final class Dispatcher {
 
     void removePartition(QueuePartition partition) {
         index.removePartition(partition);
+    }
+
+    void setSlowGroups(List<Integer> groups) {
+        slowGroups = groups;
+        index.reclassifyPartitions();
+    }
+
+    boolean hasSlowGroups() {
+        return !slowGroups.isEmpty();
+    }
+
+    boolean isSlow(QueuePartition partition) {
+        return hasSlowGroups() && slowGroups.contains(context.layout.getGroup(partition.getShardId()));
     }
 
     void reportDeletion(QueuePartition partition) {
@@ -180,7 +194,10 @@ final class Dispatcher {
                 Subscription subscription = changedSubscriptions.remove();
                 leaseTasks(subscription);
                 subscription.announcer.updateAnnouncements();
-                subscription.prefetcher.requestCredits(subscription.announcer.isSaturated());
+
+                // Prefetched credits would be returned at once, so that the slow tasks can be announced.
+                if (subscription.findReadySelector(true) == null)
+                    subscription.prefetcher.requestCredits(subscription.announcer.isSaturated());
                 subscription.isChanged = false;
             }
             updateSelectors();
@@ -198,15 +215,20 @@ final class Dispatcher {
 
     private void leaseTasks(Subscription subscription) {
         while (subscription.hasCredits()) {
-            Selector selector = subscription.findReadySelector();
-            if (selector == null) break;
-            QueuePartition partition = selector.rotatePartitions();
+            if (subscription.findReadySelector() == null) break;
+            boolean isSlow = subscription.getNextPull().allowsSlowGroups() && subscription.takeSlowTurn();
+            Selector selector = subscription.findReadySelector(isSlow);
+            if (selector == null) {
+                subscription.getNextPull().returnUnusedCredits();
+                continue;
+            }
+            QueuePartition partition = selector.rotatePartitions(isSlow);
             subscription.rotateSelector(selector);
             if (!hasCapacity()) {
                 throttledSubscriptions.add(subscription);
                 return;
             }
-            PendingPull pull = pollTurns.findPull(partition);
+            PendingPull pull = isSlow ? null : pollTurns.findPull(partition);
             if (pull == null) pull = subscription.getNextPull();
             if (!pull.subscriber.connection.isWritable()) {
                 // The gateway pulls again once it has read this answer, and so everything before it.

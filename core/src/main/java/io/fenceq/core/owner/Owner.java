@@ -87,7 +87,7 @@ public final class Owner {
         reporter = new OwnerReporter(context, this::listOpenShards);
         appliedView = membership.getView();
         membership.addListener(this::applyPlacement);
-        new StoreGroupMonitor(context, pipelines, membership::isViewFresh, this::handleUnreachableGroups).start();
+        new StoreGroupMonitor(context, pipelines, membership::isViewFresh, new StoreGroupListener()).start();
     }
 
     public LinkListener<GatewayFrame> acceptGateway(Link<OwnerFrame> link) {
@@ -179,11 +179,24 @@ public final class Owner {
         checkState(ownedShardCount >= 0, "ownedShardCount=%s", ownedShardCount);
     }
 
-    /** A lease that awaits such a group holds a worker's credit, which the queues of the other groups need. */
-    private void handleUnreachableGroups(List<Integer> groups) {
-        host.reportUnreachableGroups(threadIndex, groups);
-        for (AssignedShard shard : ImmutableList.copyOf(Iterables.concat(shardsById.values(), pendingHandOvers))) {
-            if (groups.contains(shard.getStoreGroup())) shard.endTenure();
+    private final class StoreGroupListener implements StoreGroupMonitor.Listener {
+        @Override
+        public void onUnreachableGroups(List<Integer> groups) {
+            host.reportUnreachableGroups(threadIndex, groups);
+            groups.forEach(this::onGroupFailed);
+        }
+
+        @Override
+        public void onSlowGroups(List<Integer> groups) {
+            dispatcher.setSlowGroups(groups);
+        }
+
+        /** A lease that awaits such a group holds a worker's credit, which the queues of the other groups need. */
+        @Override
+        public void onGroupFailed(int group) {
+            for (AssignedShard shard : ImmutableList.copyOf(Iterables.concat(shardsById.values(), pendingHandOvers))) {
+                if (shard.getStoreGroup() == group) shard.endTenure();
+            }
         }
     }
 

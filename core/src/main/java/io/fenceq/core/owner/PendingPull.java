@@ -41,6 +41,10 @@ final class PendingPull implements LeaseGrant {
         return isImmediate;
     }
 
+    boolean allowsSlowGroups() {
+        return !pull.getExcludesSlowGroups();
+    }
+
     boolean isWaitingPoll() {
         return !isImmediate && !pull.getAllowsPrefetch();
     }

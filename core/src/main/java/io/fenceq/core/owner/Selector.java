@@ -41,6 +41,8 @@ final class Selector {
     /** Served round-robin. It may hold partitions that are no longer dispatchable. */
     private final Set<QueuePartition> readyPartitions = new LinkedHashSet<>(2);
 
+    /** Like {@link #readyPartitions}, for slow store groups. */
+    private final Set<QueuePartition> slowPartitions = new LinkedHashSet<>(2);
     /** Partitions that have ready tasks, but await an index page. */
     private final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>(2);
 
@@ -76,6 +78,7 @@ final class Selector {
         dispatcher.markChanged(this);
         if (!Iterables.isEmpty(getSubscriptions())) return false;
         readyPartitions.clear();
+        slowPartitions.clear();
         evictedQueues.clear();
         return true;
     }
@@ -104,19 +107,37 @@ final class Selector {
 
     void markReady(QueuePartition partition) {
         stopLoading(partition);
-        readyPartitions.add(partition);
+        boolean isSlow = dispatcher.isSlow(partition);
+        // Their gateways may be keeping credits from the slow tasks.
+        if (!isSlow && readyPartitions.isEmpty() && !slowPartitions.isEmpty())
+            activeSubscriptions.forEach(dispatcher::markChanged);
+        getPartitions(isSlow).add(partition);
         dispatcher.markChanged(this);
     }
 
+    void reclassifyPartition(QueuePartition partition) {
+        boolean isSlow = dispatcher.isSlow(partition);
+        if (getPartitions(!isSlow).contains(partition)) {
+            markReady(partition);
+            getPartitions(!isSlow).remove(partition);
+        } else if (loadingPartitions.contains(partition)) {
+            pageWaiters.forEach(dispatcher::markChanged);
+        }
+    }
+
+    private Set<QueuePartition> getPartitions(boolean isSlow) {
+        return isSlow ? slowPartitions : readyPartitions;
+    }
+
     void markLoading(QueuePartition partition) {
-        readyPartitions.remove(partition);
+        getPartitions(dispatcher.isSlow(partition)).remove(partition);
         loadingPartitions.add(partition);
         dispatcher.markChanged(this);
     }
 
     void removePartition(QueuePartition partition) {
         stopLoading(partition);
-        readyPartitions.remove(partition);
+        getPartitions(dispatcher.isSlow(partition)).remove(partition);
         if (readyPartitions.isEmpty()) dispatcher.markChanged(this);
     }
 
@@ -132,7 +153,8 @@ final class Selector {
 
     /** The next partition stays in memory, so that a selector without credits does not load and evict in a loop. */
     boolean needsPartition(QueuePartition partition) {
-        return loadingPartitions.contains(partition) || partition.equals(Iterables.getFirst(readyPartitions, null));
+        return loadingPartitions.contains(partition)
+                || partition.equals(Iterables.getFirst(getPartitions(dispatcher.isSlow(partition)), null));
     }
 
     private void loadEvictedPartitions(int maxCount) {
@@ -147,24 +169,36 @@ final class Selector {
     }
 
     /** Returns the partition that {@link #findReadyPartition} has found, and moves it behind the others. */
-    QueuePartition rotatePartitions() {
-        QueuePartition partition = readyPartitions.iterator().next();
-        if (readyPartitions.size() > 1 && readyPartitions.remove(partition)) readyPartitions.add(partition);
-        loadEvictedPartitions(readyPartitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1);
+    QueuePartition rotatePartitions(boolean isSlow) {
+        Set<QueuePartition> partitions = getPartitions(isSlow);
+        QueuePartition partition = partitions.iterator().next();
+        if (partitions.size() > 1 && partitions.remove(partition)) partitions.add(partition);
+        loadEvictedPartitions(partitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1);
         return partition;
     }
 
     /** Counts the loading partitions and evicted queues. If there is one, {@code subscription} is served again after it. */
-    int awaitPages(Subscription subscription) {
-        int count = loadingPartitions.size() + evictedQueues.size();
+    int awaitPages(Subscription subscription, boolean includesSlowGroups) {
+        int count = includesSlowGroups || !dispatcher.hasSlowGroups()
+                ? loadingPartitions.size() + evictedQueues.size()
+                : (int) loadingPartitions.stream()
+                        .filter(partition -> !dispatcher.isSlow(partition))
+                        .count();
         if (count > 0) pageWaiters.add(subscription);
         return count;
     }
 
     @Nullable
     QueuePartition findReadyPartition() {
-        while (!readyPartitions.isEmpty()) {
-            QueuePartition partition = readyPartitions.iterator().next();
+        QueuePartition partition = findReadyPartition(false);
+        return partition != null ? partition : findReadyPartition(true);
+    }
+
+    @Nullable
+    QueuePartition findReadyPartition(boolean isSlow) {
+        Set<QueuePartition> partitions = getPartitions(isSlow);
+        while (!partitions.isEmpty()) {
+            QueuePartition partition = partitions.iterator().next();
             if (partition.readyTasks.isDispatchable()) return partition;
             dispatcher.index.removePartition(partition);
         }
@@ -174,12 +208,12 @@ final class Selector {
     long estimateReadyTasks() {
         long taskCount = 0;
         int partitionCount = 0;
-        for (QueuePartition partition : readyPartitions) {
+        for (QueuePartition partition : Iterables.concat(readyPartitions, slowPartitions)) {
             if (partitionCount == MAX_COUNTED_PARTITIONS) break;
             partitionCount++;
             taskCount += partition.countTasks(TaskState.READY);
         }
-        return taskCount + readyPartitions.size() - partitionCount;
+        return taskCount + readyPartitions.size() + slowPartitions.size() - partitionCount;
     }
 
     /** Activates the next subscriptions, or deactivates all if no task is left. */

@@ -86,6 +86,12 @@ final class SelectorIndex {
         for (Selector selector : entry.selectors) selector.removePartition(partition);
     }
 
+    /** Call when the slow store groups have changed. */
+    void reclassifyPartitions() {
+        for (Entry entry : entriesByPosition.values())
+            entry.selectors.forEach(selector -> selector.reclassifyPartition(entry.partition));
+    }
+
     void updateEvictedQueue(EvictedQueue queue) {
         var position = new Position(queue.name, queue.queueId);
         if (queue.hasDispatchableTasks()) {

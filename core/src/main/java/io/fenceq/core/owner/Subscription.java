@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.fenceq.core.proto.Announcement;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,10 +28,13 @@ final class Subscription {
     final Set<Selector> idleSelectors = new LinkedHashSet<>(2);
 
     boolean isChanged;
+    private final Dispatcher dispatcher;
     private int immediatePullCount;
+    private boolean isSlowTurn;
 
     Subscription(List<Selector> selectors, Dispatcher dispatcher) {
         this.selectors = selectors;
+        this.dispatcher = dispatcher;
         announcer = new Announcer(dispatcher, this);
         prefetcher = new Prefetcher(dispatcher);
     }
@@ -84,9 +88,10 @@ final class Subscription {
 
     /** Answers the pulls that take only ready tasks, unless a partition with such tasks awaits its index page. */
     void returnImmediatePulls() {
-        if (immediatePullCount == 0 || awaitPages() > 0) return;
+        if (immediatePullCount == 0 || awaitPages(false) > 0) return;
+        boolean awaitsSlowPages = dispatcher.hasSlowGroups() && awaitPages(true) > 0;
         for (PendingPull pull : ImmutableList.copyOf(Iterables.concat(localPulls, remotePulls))) {
-            if (pull.isImmediate()) pull.returnUnusedCredits();
+            if (pull.isImmediate() && !(awaitsSlowPages && pull.allowsSlowGroups())) pull.returnUnusedCredits();
         }
     }
 
@@ -94,7 +99,7 @@ final class Subscription {
     void answerProbe(Subscriber subscriber) {
         for (Selector selector : selectors) selector.activateIfReady(this);
         int taskCount = estimateReadyTasks();
-        announcer.answerProbe(subscriber, taskCount > 0 ? taskCount : awaitPages());
+        announcer.answerProbe(subscriber, taskCount > 0 ? taskCount : awaitPages(true));
     }
 
     /** Returns the next active selector that has a dispatchable partition. */
@@ -106,6 +111,28 @@ final class Subscription {
             selector.deactivate(this);
         }
         return null;
+    }
+
+    /** Considers only the partitions of slow store groups, or only the others. */
+    @Nullable
+    Selector findReadySelector(boolean isSlow) {
+        if (!dispatcher.hasSlowGroups()) return isSlow ? null : findReadySelector();
+        for (Selector selector : activeSelectors) {
+            if (selector.findReadyPartition(isSlow) != null) return selector;
+        }
+        return null;
+    }
+
+    /** Returns whether a credit that allows slow store groups goes to one. They alternate with the other groups. */
+    boolean takeSlowTurn() {
+        isSlowTurn = findReadySelector(true) != null && (!isSlowTurn || findReadySelector(false) == null);
+        return isSlowTurn;
+    }
+
+    Announcement.SlowTasks classifySlowTasks() {
+        if (!dispatcher.hasSlowGroups() || (findReadySelector(true) == null && awaitPages(true) == awaitPages(false)))
+            return Announcement.SlowTasks.NONE;
+        return findReadySelector(false) == null ? Announcement.SlowTasks.ALL : Announcement.SlowTasks.SOME;
     }
 
     /** Serves the other selectors first. */
@@ -127,9 +154,9 @@ final class Subscription {
         return pull.subscriber.isLocal() ? localPulls : remotePulls;
     }
 
-    int awaitPages() {
+    int awaitPages(boolean includesSlowGroups) {
         int partitionCount = 0;
-        for (Selector selector : selectors) partitionCount += selector.awaitPages(this);
+        for (Selector selector : selectors) partitionCount += selector.awaitPages(this, includesSlowGroups);
         return partitionCount;
     }
 }

@@ -10,6 +10,9 @@ final class OutstandingPull {
     final long sentNanos;
     int credits;
     long receivedBytes;
+    /** Whether the pull counts against its pool's limit for slow store groups. */
+    boolean isForSlowTasks;
+
     private boolean isRecalled;
     private boolean isWithdrawn;
 

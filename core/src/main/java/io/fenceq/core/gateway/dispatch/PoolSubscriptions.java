@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,18 @@ public final class PoolSubscriptions {
     /** Returns null if the pool needs every owner. The set is empty before the first look-up, and replaced on a change. */
     public @Nullable Set<Long> getOwnerIncarnations() {
         return routes == null ? null : ownerIncarnations;
+    }
+
+    boolean isInOneStoreGroup() {
+        return routes != null
+                && routes.stream()
+                                .flatMapToInt(route -> IntStream.range(0, route.partitionCount())
+                                        .map(route::getShard))
+                                .map(pools.context.layout::getGroup)
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        == 1;
     }
 
     int getVersion() {

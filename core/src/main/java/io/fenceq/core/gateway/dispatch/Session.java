@@ -31,6 +31,11 @@ public abstract class Session {
         return false;
     }
 
+    /** Returns whether this is a poll that returns nothing unless it gets a ready task now. */
+    final boolean isPollWithoutWait() {
+        return !allowsPrefetch() && !isWaitingPoll();
+    }
+
     /** {@code leaseStartNanos} is a broker time at or before the start of the lease. */
     abstract void onHandOut(HandOut handOut, long leaseStartNanos);
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of one gateway that subscribe to the same queues, and the distribution of their credits over owners.
@@ -28,12 +29,16 @@ public final class WorkerPool {
     /** A pull is not divided below this, because each part costs four frames between brokers. */
     private static final int MIN_CREDITS_PER_PULL = 4;
 
+    /** One of this many credits is kept from slow store groups, whose leases would otherwise reserve them all. */
+    private static final int CREDITS_PER_KEPT_CREDIT = 4;
+
     /** This pool's credits at one owner, and that owner's demand. */
     static final class OwnerCredits {
         final OwnerLink link;
         int announcedTasks;
         int outstandingCredits;
         boolean isPreferred;
+        Announcement.SlowTasks slowTasks = Announcement.SlowTasks.NONE;
 
         /** Whether the last offer to this owner had spare credits. */
         boolean hasOffer;
@@ -62,6 +67,8 @@ public final class WorkerPool {
     private final Set<OwnerCredits> announcingOwners = new LinkedHashSet<>();
     // The announcing owners that are local, or whose broker has no workers of this pool.
     private final Set<OwnerCredits> preferredOwners = new LinkedHashSet<>();
+    // The owners that have announced only tasks of slow store groups. They are in neither set above.
+    private final Set<OwnerCredits> slowOwners = new LinkedHashSet<>();
     private final Set<Session> freeSessions = new LinkedHashSet<>();
     private final Set<PollSession> activePolls = new LinkedHashSet<>();
 
@@ -77,14 +84,19 @@ public final class WorkerPool {
     /** The free credits of the sessions that allow prefetch. */
     private long freePrefetchCredits;
 
-    // The sums over all owners.
+    private long freeCredits;
+    // The sums over all owners, without the announced tasks of slowOwners.
     private long announcedTasks;
     private long outstandingCredits;
 
     /** The outstanding credits of recalled pulls. */
     private long recalledCredits;
 
+    /** The outstanding credits of pulls for tasks of slow store groups. */
+    private long slowCredits;
+
     private long answerCount;
+    private boolean isSlowTurn;
 
     WorkerPool(WorkerPools pools, long id, List<String> selectors) {
         this.pools = pools;
@@ -94,7 +106,7 @@ public final class WorkerPool {
     }
 
     boolean hasAnnouncedTasks() {
-        return !announcingOwners.isEmpty();
+        return !announcingOwners.isEmpty() || !slowOwners.isEmpty();
     }
 
     boolean isUnused() {
@@ -109,6 +121,7 @@ public final class WorkerPool {
     /** Changes the free credits of {@code session} by {@code delta}. */
     void addCredits(Session session, int delta) {
         session.freeCredits += delta;
+        freeCredits += delta;
         checkState(session.freeCredits >= 0, "freeCredits=%s is negative", session.freeCredits);
         if (session.allowsPrefetch()) freePrefetchCredits += delta;
         else if (session.freeCredits > 0 && session.isWaitingPoll()) freePolls.add(session);
@@ -149,6 +162,8 @@ public final class WorkerPool {
         if (!subscriptions.getLinks().contains(link)) return;
         OwnerCredits owner = ownersByLink.computeIfAbsent(link, OwnerCredits::new);
         owner.isPreferred = isLocal(link) || !announcement.getHasLocalSubscriber();
+        if (owner.slowTasks != announcement.getSlowTasks()) setAnnouncedTasks(owner, 0);
+        owner.slowTasks = announcement.getSlowTasks();
         setAnnouncedTasks(owner, announcement.getTaskCount());
         pools.markChanged(this);
     }
@@ -164,7 +179,12 @@ public final class WorkerPool {
         if (freePolls.isEmpty() || !subscriptions.getLinks().contains(link) || !pools.outputThrottle.admitPulls(this))
             return;
         Session poll = freePolls.iterator().next();
-        sendPull(poll, ownersByLink.computeIfAbsent(link, OwnerCredits::new), poll.freeCredits, poll.isWaitingPoll());
+        sendPull(
+                poll,
+                ownersByLink.computeIfAbsent(link, OwnerCredits::new),
+                poll.freeCredits,
+                poll.isWaitingPoll(),
+                false);
         pools.markChanged(this);
     }
 
@@ -174,6 +194,10 @@ public final class WorkerPool {
         pull.credits -= credits;
         pull.owner.outstandingCredits -= credits;
         outstandingCredits -= credits;
+        if (pull.isForSlowTasks) {
+            slowCredits -= credits;
+            pools.markChanged(this);
+        }
         if (pull.isRecalled()) {
             recalledCredits -= credits;
             // A recalled credit that became a hand-out needs a replacement.
@@ -199,7 +223,9 @@ public final class WorkerPool {
 
     void distributeCredits() {
         answerAnnouncements();
-        while (recalledCredits < announcedTasks && !recallablePulls.isEmpty())
+        long missingCredits =
+                announcedTasks + (freeSessions.isEmpty() ? Math.min(slowOwners.size(), countSlowAllowance()) : 0);
+        while (recalledCredits < missingCredits && !recallablePulls.isEmpty())
             recallablePulls.get(recallablePulls.firstLongKey()).recall();
         if (!requestsByOwner.isEmpty()) {
             requestsByOwner.forEach(this::answerCreditRequest);
@@ -221,20 +247,70 @@ public final class WorkerPool {
     }
 
     private void answerAnnouncements() {
-        while (!announcingOwners.isEmpty() && !freeSessions.isEmpty()) {
-            boolean isFairTurn = ++answerCount % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
-            OwnerCredits owner =
-                    (isFairTurn ? announcingOwners : preferredOwners).iterator().next();
-            Session session = freeSessions.iterator().next();
-            int fairShare = Math.max(MIN_CREDITS_PER_PULL, session.freeCredits / announcingOwners.size());
-            int credits = sendPull(session, owner, Math.min(owner.announcedTasks, fairShare), false);
-            announcingOwners.remove(owner);
-            preferredOwners.remove(owner);
-            setAnnouncedTasks(owner, Math.max(0, owner.announcedTasks - credits));
+        while (hasAnnouncedTasks() && !freeSessions.isEmpty()) {
+            Session slowSession = slowOwners.isEmpty() || (isSlowTurn && !announcingOwners.isEmpty())
+                    ? null
+                    : findSessionForSlowTasks();
+            isSlowTurn = slowSession != null;
+            if (slowSession != null) {
+                answerAnnouncement(slowSession, slowOwners.iterator().next(), slowOwners.size());
+            } else if (announcingOwners.isEmpty()) {
+                return;
+            } else {
+                boolean isFairTurn = ++answerCount % PULLS_PER_FAIR_TURN == 0 || preferredOwners.isEmpty();
+                OwnerCredits owner = (isFairTurn ? announcingOwners : preferredOwners)
+                        .iterator()
+                        .next();
+                answerAnnouncement(freeSessions.iterator().next(), owner, announcingOwners.size());
+            }
         }
     }
 
+    private void answerAnnouncement(Session session, OwnerCredits owner, int ownerCount) {
+        int credits = Math.min(owner.announcedTasks, Math.max(MIN_CREDITS_PER_PULL, session.freeCredits / ownerCount));
+        int maxSlowCredits = owner.slowTasks == Announcement.SlowTasks.NONE ? 0 : countSlowCredits(session);
+        credits = sendPull(
+                session,
+                owner,
+                maxSlowCredits > 0 ? Math.min(credits, maxSlowCredits) : credits,
+                false,
+                maxSlowCredits > 0);
+        announcingOwners.remove(owner);
+        preferredOwners.remove(owner);
+        slowOwners.remove(owner);
+        setAnnouncedTasks(owner, Math.max(0, owner.announcedTasks - credits));
+    }
+
+    private @Nullable Session findSessionForSlowTasks() {
+        Session next = freeSessions.iterator().next();
+        return countSlowCredits(next) > 0
+                ? next
+                : activePolls.stream()
+                        .filter(poll -> poll.freeCredits > 0 && poll.isPollWithoutWait())
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Returns how many credits of {@code session} may go to slow store groups. A poll pulls with all or none. */
+    private int countSlowCredits(Session session) {
+        if (session.isPollWithoutWait() || subscriptions.isInOneStoreGroup()) return session.freeCredits;
+        int credits = (int) Math.min(session.freeCredits, countSlowAllowance());
+        return session.allowsPrefetch() || slowCredits == 0 || credits == session.freeCredits ? credits : 0;
+    }
+
+    private long countSlowAllowance() {
+        long allCredits = freeCredits + outstandingCredits;
+        long maxSlowCredits = Math.max(1, allCredits - Math.max(1, allCredits / CREDITS_PER_KEPT_CREDIT));
+        return Math.max(0, maxSlowCredits - slowCredits);
+    }
+
     private void setAnnouncedTasks(OwnerCredits owner, int taskCount) {
+        if (owner.slowTasks == Announcement.SlowTasks.ALL) {
+            owner.announcedTasks = taskCount;
+            if (taskCount > 0) slowOwners.add(owner);
+            else slowOwners.remove(owner);
+            return;
+        }
         announcedTasks += taskCount - owner.announcedTasks;
         owner.announcedTasks = taskCount;
         if (taskCount > 0) announcingOwners.add(owner);
@@ -255,7 +331,7 @@ public final class WorkerPool {
                     .filter(Session::allowsPrefetch)
                     .findFirst()
                     .orElseThrow();
-            credits -= sendPull(session, owner, credits, true);
+            credits -= sendPull(session, owner, credits, true, false);
         }
         sendOffer(owner, true);
     }
@@ -275,12 +351,15 @@ public final class WorkerPool {
                         .setIsAnswer(isAnswer));
     }
 
-    private int sendPull(Session session, OwnerCredits owner, int requestedCredits, boolean isPrefetch) {
+    private int sendPull(
+            Session session, OwnerCredits owner, int requestedCredits, boolean isPrefetch, boolean isForSlowTasks) {
         Pull.Builder request = session.preparePull(requestedCredits);
         if (freeSessions.remove(session)) freeSessions.add(session);
         var pull =
                 new OutstandingPull(pools.createId(), session, owner, request.getCredits(), pools.context.getNanos());
         session.pulls.add(pull);
+        pull.isForSlowTasks = isForSlowTasks;
+        if (isForSlowTasks) slowCredits += pull.credits;
         DispatchRequests.of(owner.link).pullsById.put(pull.id, pull);
         if (isPrefetch && isLocal(owner.link)) recallablePulls.putAndMoveToFirst(pull.id, pull);
         else if (isPrefetch) recallablePulls.put(pull.id, pull);
@@ -292,6 +371,7 @@ public final class WorkerPool {
                         .setPoolId(id)
                         .setSessionId(session.id)
                         .setIsPrefetch(isPrefetch)
+                        .setExcludesSlowGroups(!isForSlowTasks && !session.isPollWithoutWait())
                         .setAllowsPrefetch(session.allowsPrefetch()));
         return pull.credits;
     }

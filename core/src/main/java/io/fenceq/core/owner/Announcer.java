@@ -7,9 +7,11 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.Announcement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 
 /**
@@ -35,6 +37,10 @@ final class Announcer {
      */
     private static final long LIMITED_INTERVAL_NANOS = SECOND / 32;
 
+    /** Replaces {@link #UNLIMITED_SUBSCRIBER_COUNT} during congestion, when other owners' announcements find the free slots. */
+    private static final int CONGESTED_SUBSCRIBER_COUNT = 2;
+
+    private static final long CONGESTION_NANOS = SECOND;
     private static final long NOT_WAITING = -1;
 
     private final Context context;
@@ -69,6 +75,8 @@ final class Announcer {
     private long permitsUsedUntilNanos = Long.MIN_VALUE;
 
     private boolean isAwaitingPermit;
+    private long congestionEndNanos = Long.MIN_VALUE;
+    private boolean hasNewSubscriber;
 
     Announcer(Dispatcher dispatcher, Subscription subscription) {
         context = dispatcher.context;
@@ -76,6 +84,16 @@ final class Announcer {
         this.subscription = subscription;
         localTimer = context.timers.create(() -> dispatcher.markChanged(subscription));
         timeoutTimer = context.timers.create(this::expireAnnouncements);
+    }
+
+    void addNewSubscriber(Subscriber subscriber) {
+        hasNewSubscriber = true;
+        addSubscriber(subscriber);
+    }
+
+    /** A gateway has no credit for the announcements of several owners. */
+    void recordCongestion() {
+        congestionEndNanos = context.getNanos() + CONGESTION_NANOS;
     }
 
     void addSubscriber(Subscriber subscriber) {
@@ -199,8 +217,10 @@ final class Announcer {
     }
 
     private void announceToMore(int subscriberCount, int taskCount) {
+        if (hasNewSubscriber && unannounced.size() > UNLIMITED_SUBSCRIBER_COUNT) shuffleUnannounced();
+        int unlimitedCount = (isCongested() ? CONGESTED_SUBSCRIBER_COUNT : UNLIMITED_SUBSCRIBER_COUNT) + taskCount;
         for (int count = 0; count < subscriberCount && !unannounced.isEmpty(); count++) {
-            if (awaited.size() + overdue.size() >= UNLIMITED_SUBSCRIBER_COUNT + taskCount && !tryAcquirePermit()) {
+            if (awaited.size() + overdue.size() >= unlimitedCount && !tryAcquirePermit()) {
                 isAwaitingPermit = true;
                 timeoutTimer.scheduleWithin(LIMITED_INTERVAL_NANOS);
                 break;
@@ -210,8 +230,27 @@ final class Announcer {
         if (!awaited.isEmpty() && !unannounced.isEmpty()) timeoutTimer.scheduleBy(getOldestDeadlineNanos());
     }
 
+    /** Gateways subscribe at all owners in the same order, so all would tell the same gateways first. */
+    private void shuffleUnannounced() {
+        hasNewSubscriber = false;
+        List<Subscriber> subscribers = new ArrayList<>(unannounced);
+        Collections.shuffle(subscribers, new Random(context.random.nextLong()));
+        unannounced.clear();
+        unannounced.addAll(subscribers);
+    }
+
+    private boolean needsCongestionReport() {
+        return countRemoteSubscribers() > UNLIMITED_SUBSCRIBER_COUNT
+                && context.getNanos() + CONGESTION_NANOS / 2 > congestionEndNanos;
+    }
+
+    private boolean isCongested() {
+        return context.getNanos() < congestionEndNanos;
+    }
+
     private boolean tryAcquirePermit() {
-        long burstStartNanos = context.getNanos() - countRemoteSubscribers() * LIMITED_INTERVAL_NANOS;
+        long burstStartNanos =
+                context.getNanos() - (isCongested() ? 1 : countRemoteSubscribers()) * LIMITED_INTERVAL_NANOS;
         long usedUntilNanos = Math.max(permitsUsedUntilNanos, burstStartNanos) + LIMITED_INTERVAL_NANOS;
         if (usedUntilNanos > context.getNanos()) return false;
         permitsUsedUntilNanos = usedUntilNanos;
@@ -264,6 +303,7 @@ final class Announcer {
                         .setPoolId(subscriber.poolId)
                         .setTaskCount(taskCount)
                         .setSlowTasks(slowTasks)
+                        .setAsksForCongestion(taskCount > 0 && needsCongestionReport())
                         .setHasLocalSubscriber(subscriber.subscription.prefetcher.hasLocalSubscriber()));
     }
 }

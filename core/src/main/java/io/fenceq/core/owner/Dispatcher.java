@@ -109,7 +109,7 @@ final class Dispatcher {
                 subscriptionsBySelectors.computeIfAbsent(selectors, key -> new Subscription(key, this));
         boolean isNew = !subscription.hasSubscribers();
         var subscriber = new Subscriber(connection, pool.getPoolId(), subscription);
-        subscription.announcer.addSubscriber(subscriber);
+        subscription.announcer.addNewSubscriber(subscriber);
         subscription.prefetcher.addSubscriber(subscriber);
         if (isNew) selectors.forEach(selector -> selector.addSubscription(subscription));
         connectionsBySelector = new HashMap<>();

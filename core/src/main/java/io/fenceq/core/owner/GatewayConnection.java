@@ -98,6 +98,8 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         for (CreditOffer offer : frame.getCreditOffersList()) {
             owner.dispatcher.recordOffer(getSubscriber(offer.getPoolId()), offer);
         }
+        for (long poolId : frame.getCongestedPoolIdsList())
+            getSubscriber(poolId).subscription.announcer.recordCongestion();
         for (PollOffer offer : frame.getPollOffersList()) {
             owner.dispatcher.pollTurns.setWaitingPollCount(getSubscriber(offer.getPoolId()), offer.getPollCount());
         }

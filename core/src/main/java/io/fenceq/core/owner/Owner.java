@@ -46,6 +46,10 @@ public final class Owner {
 
     /** The pause after a search, so that workers that come and go take only a small share of this thread. */
     private static final long NOTICE_PAUSE_NANOS_PER_LEASE = 1_000;
+    // A notice goes to every subscribed gateway, so with many of them a longer pause lets more notices share those
+    // frames.
+    private static final long NOTICE_PAUSE_NANOS_PER_GATEWAY = 2 * MILLISECOND;
+    private static final int GATEWAYS_WITHOUT_NOTICE_PAUSE = 64;
 
     final Context context;
     final StorePipelines pipelines;
@@ -213,7 +217,10 @@ public final class Owner {
     }
 
     private void sendLeaseNotices() {
-        noticePauseEndNanos = context.getNanos() + NOTICE_PAUSE_NANOS_PER_LEASE * resources.getLeaseCount();
+        noticePauseEndNanos = context.getNanos()
+                + NOTICE_PAUSE_NANOS_PER_LEASE * resources.getLeaseCount()
+                + NOTICE_PAUSE_NANOS_PER_GATEWAY
+                        * Math.max(0, connectionsByGatewayId.size() - GATEWAYS_WITHOUT_NOTICE_PAUSE);
         for (AssignedShard shard : shardsById.values())
             shard.sendLeaseNotices(interruptedSessionIds, interruptedGateways);
         interruptedSessionIds.clear();

@@ -114,7 +114,13 @@ public final class PoolSubscriptions {
     private void scheduleLookUp() {
         if (isLookUpReserved || routes == null) return;
         isLookUpReserved = true;
-        lookUpTimer.scheduleBy(pools.reserveLookUps(pool.selectors.size()) + LOOK_UP_DELAY_NANOS);
+        pools.requestLookUp(this);
+    }
+
+    /** Returns the number of queues that the look-up covers. */
+    int scheduleAdmittedLookUp() {
+        lookUpTimer.scheduleWithin(LOOK_UP_DELAY_NANOS);
+        return pool.selectors.size();
     }
 
     /** Returns the link to {@code owner}, or null if there is none. */
@@ -184,6 +190,7 @@ public final class PoolSubscriptions {
     void close() {
         lookUpId++;
         lookUpTimer.cancel();
+        pools.subscriptionsAwaitingLookUp.remove(this);
         pools.subscriptionsWithOldView.remove(this);
         pools.subscriptionsWithUnneededLinks.remove(this);
         List.copyOf(links).forEach(this::unsubscribe);
@@ -203,6 +210,7 @@ public final class PoolSubscriptions {
     private void lookUpRoutes() {
         int id = ++lookUpId;
         isLookUpReserved = false;
+        pools.subscriptionsAwaitingLookUp.remove(this);
         lookUpTimer.scheduleWithin(
                 MEAN_LOOK_UP_INTERVAL_NANOS / 2 + pools.context.random.nextLong(MEAN_LOOK_UP_INTERVAL_NANOS));
         var call = new Call(pools.context, Principal.ANONYMOUS, failure -> {

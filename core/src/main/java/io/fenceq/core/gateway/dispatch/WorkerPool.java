@@ -29,8 +29,11 @@ public final class WorkerPool {
     /** A pull is not divided below this, because each part costs four frames between brokers. */
     private static final int MIN_CREDITS_PER_PULL = 4;
 
-    /** One of this many credits is kept from slow store groups, whose leases would otherwise reserve them all. */
-    private static final int CREDITS_PER_KEPT_CREDIT = 4;
+    /** Slow store groups leave this fraction of the credits free, and get only this fraction while other tasks wait. */
+    private static final int MIN_SHARE_DIVISOR = 4;
+
+    /** A pool is congested while this many owners wait for its next credit. */
+    private static final int MIN_OWNERS_FOR_CONGESTION = 4;
 
     /** This pool's credits at one owner, and that owner's demand. */
     static final class OwnerCredits {
@@ -161,6 +164,10 @@ public final class WorkerPool {
     void handleAnnouncement(OwnerLink link, Announcement announcement) {
         if (!subscriptions.getLinks().contains(link)) return;
         OwnerCredits owner = ownersByLink.computeIfAbsent(link, OwnerCredits::new);
+        if (announcement.getAsksForCongestion()
+                && announcingOwners.size()
+                                + (announcement.getSlowTasks() == Announcement.SlowTasks.ALL ? slowOwners.size() : 0)
+                        >= MIN_OWNERS_FOR_CONGESTION) link.append().addCongestedPoolIds(id);
         owner.isPreferred = isLocal(link) || !announcement.getHasLocalSubscriber();
         if (owner.slowTasks != announcement.getSlowTasks()) setAnnouncedTasks(owner, 0);
         owner.slowTasks = announcement.getSlowTasks();
@@ -300,7 +307,8 @@ public final class WorkerPool {
 
     private long countSlowAllowance() {
         long allCredits = freeCredits + outstandingCredits;
-        long maxSlowCredits = Math.max(1, allCredits - Math.max(1, allCredits / CREDITS_PER_KEPT_CREDIT));
+        long minShare = Math.max(1, allCredits / MIN_SHARE_DIVISOR);
+        long maxSlowCredits = announcingOwners.isEmpty() ? Math.max(1, allCredits - minShare) : minShare;
         return Math.max(0, maxSlowCredits - slowCredits);
     }
 

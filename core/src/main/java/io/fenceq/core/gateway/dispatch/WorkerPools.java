@@ -42,10 +42,12 @@ public final class WorkerPools implements Router.Listener {
     final Set<PoolSubscriptions> subscriptionsWithOldView = new LinkedHashSet<>();
     final Set<PoolSubscriptions> subscriptionsWithUnneededLinks = new LinkedHashSet<>();
 
+    final Set<PoolSubscriptions> subscriptionsAwaitingLookUp = new LinkedHashSet<>();
     private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
     private final ArrayDeque<WorkerPool> changedPools = new ArrayDeque<>();
     private final Timers.Timer maintenanceTimer;
     private final Timers.Timer viewTimer;
+    private final Timers.Timer lookUpTimer;
     private long nextId;
     private long nextLookUpNanos;
 
@@ -62,6 +64,7 @@ public final class WorkerPools implements Router.Listener {
         directory = new QueueDirectory(context, router);
         maintenanceTimer = context.timers.create(this::maintainPools);
         viewTimer = context.timers.create(this::updateSubscriptions);
+        lookUpTimer = context.timers.create(this::admitLookUp);
         membership.addListener(this::applyView);
     }
 
@@ -69,12 +72,21 @@ public final class WorkerPools implements Router.Listener {
         return nextId++;
     }
 
-    /** Returns the time at which a pool may look up {@code queueCount} queues. All gateways together make about 1,000 a second. */
-    long reserveLookUps(int queueCount) {
-        long startNanos = Math.max(nextLookUpNanos, context.getNanos());
-        nextLookUpNanos =
-                startNanos + MILLISECOND * queueCount * router.getLinks().size();
-        return startNanos;
+    /** Gives {@code subscriptions} the next turn for a look-up. All gateways together look up about 1,000 queues a second. */
+    void requestLookUp(PoolSubscriptions subscriptions) {
+        subscriptionsAwaitingLookUp.add(subscriptions);
+        lookUpTimer.scheduleBy(nextLookUpNanos);
+    }
+
+    private void admitLookUp() {
+        if (subscriptionsAwaitingLookUp.isEmpty()) return;
+        PoolSubscriptions subscriptions = subscriptionsAwaitingLookUp.iterator().next();
+        subscriptionsAwaitingLookUp.remove(subscriptions);
+        nextLookUpNanos = context.getNanos()
+                + MILLISECOND
+                        * subscriptions.scheduleAdmittedLookUp()
+                        * router.getLinks().size();
+        lookUpTimer.scheduleBy(nextLookUpNanos);
     }
 
     void startPool(WorkerPool pool) {

@@ -19,6 +19,7 @@ final class LinkFailures {
      */
     private static final int SILENT_CHECKS_BEFORE_REPORT = 30;
 
+    final SilenceTimeout timeout = new SilenceTimeout();
     private final Router router;
     private final Map<Long, Integer> silentCheckCountsByIncarnation = new LinkedHashMap<>();
     private List<Long> unreachableIncarnations = List.of();
@@ -55,15 +56,21 @@ final class LinkFailures {
     }
 
     void checkPeers() {
+        timeout.finishCheck(router.getLinks().size());
         if (silentCheckCountsByIncarnation.isEmpty() && unreachableIncarnations.isEmpty()) return;
         silentCheckCountsByIncarnation.keySet().removeIf(incarnation -> !router.membership.isMember(incarnation));
-        int maxCheckCount = SILENT_CHECKS_BEFORE_REPORT
-                * MembershipView.getHeartbeatFactor(
-                        router.membership.getView().members().size());
-        silentCheckCountsByIncarnation.replaceAll((incarnation, count) -> Math.min(count + 1, maxCheckCount));
+        int maxCheckCount = Math.max(
+                timeout.getCheckCount(),
+                SILENT_CHECKS_BEFORE_REPORT
+                        * MembershipView.getHeartbeatFactor(
+                                router.membership.getView().members().size()));
+
+        // A report must not end because the timeout has risen.
+        silentCheckCountsByIncarnation.replaceAll(
+                (incarnation, count) -> count >= maxCheckCount - 1 ? Integer.MAX_VALUE : count + 1);
         boolean hasReported = !unreachableIncarnations.isEmpty();
         unreachableIncarnations = silentCheckCountsByIncarnation.entrySet().stream()
-                .filter(entry -> entry.getValue() == maxCheckCount)
+                .filter(entry -> entry.getValue() >= maxCheckCount)
                 .map(Map.Entry::getKey)
                 .toList();
         boolean needsReport = hasReported || !unreachableIncarnations.isEmpty();

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class OwnerLink implements LinkListener<OwnerFrame> {
     // Counted in checks of 100 ms rather than in time, so that a pause of this broker is not taken for the owner's.
     private static final int SILENT_CHECKS_BEFORE_PING = 5;
-    private static final int SILENT_CHECKS_BEFORE_CLOSE = 20;
-    /** An idle link is pinged too, rarely: announcements and notices arrive unasked. */
+
+    /** An idle link is pinged too, rarely: announcements and notices arrive unasked. On average, a check pings at most one. */
     private static final int IDLE_CHECKS_BEFORE_PING = 100;
 
     private static final double SENT_PER_ACCEPTED_TASK = 1.25;
@@ -125,6 +125,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         hasReceivedFrame = true;
         hasOwnerClock = frame.hasOwnerTimeMillis();
         ownerClockOffsetMillis = frame.getOwnerTimeMillis() - getMillis();
+        if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordLateAnswer(silentCheckCount);
         silentCheckCount = 0;
         idleCheckCount = 0;
         router.observeViewVersion(frame.getViewVersion());
@@ -153,6 +154,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     void close() {
         if (isClosed) return;
         isClosed = true;
+
         writer.close();
         router.failures.recordFailure(incarnation, silentCheckCount);
         router.removeLink(this);
@@ -177,9 +179,13 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             if (subrequest.isAbandonedEnqueue())
                 append().addAbandonedEnqueueIds(AdmissionControl.getEnqueueId(subrequest.request));
         }
-        if (isIdle && silentCheckCount == 0 && ++idleCheckCount < IDLE_CHECKS_BEFORE_PING) return;
+        if (isIdle
+                && silentCheckCount == 0
+                && ++idleCheckCount
+                        < Math.max(IDLE_CHECKS_BEFORE_PING, router.getLinks().size())) return;
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
-        else if (silentCheckCount == SILENT_CHECKS_BEFORE_CLOSE) close();
+        else if (silentCheckCount >= router.failures.timeout.getCheckCount()) close();
+        else if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordSilentLink();
     }
 
     /** Returns whether {@code request} is a repair with a condition that an owner of 0.4.0 would ignore. */

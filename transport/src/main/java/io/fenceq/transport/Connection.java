@@ -1,6 +1,7 @@
 package io.fenceq.transport;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.net.HostAndPort;
 import io.netty.bootstrap.Bootstrap;
@@ -261,6 +262,10 @@ public final class Connection {
         /** Whether the current read has completed a frame. The first one has completed the handshake. */
         private boolean hasReadFrame = true;
 
+        private boolean isInFrame;
+        private long frameStartNanos;
+        private long reportedSeconds;
+
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
             try {
@@ -279,7 +284,19 @@ public final class Connection {
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             if (!hasReadFrame && !isClosed) listener.onBytesReceived(Connection.this);
+            if (!hasReadFrame && !isClosed) reportSlowFrame();
+            isInFrame = !hasReadFrame;
             hasReadFrame = false;
+        }
+
+        private void reportSlowFrame() {
+            if (!isInFrame) {
+                frameStartNanos = System.nanoTime();
+                reportedSeconds = 0;
+            }
+            long elapsedSeconds = NANOSECONDS.toSeconds(System.nanoTime() - frameStartNanos);
+            if (elapsedSeconds > reportedSeconds) listener.onSlowFrame(Connection.this, elapsedSeconds);
+            reportedSeconds = elapsedSeconds;
         }
 
         @Override

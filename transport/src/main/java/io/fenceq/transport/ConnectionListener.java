@@ -10,6 +10,12 @@ public interface ConnectionListener {
     /** A read from the socket completed no frame. The peer is alive, but a large frame can take long on a slow link. */
     default void onBytesReceived(Connection connection) {}
 
+    /**
+     * Bytes of one frame have been arriving for {@code elapsedSeconds}; called once a second. The peer's pings wait behind
+     * that frame, so a server must send it something unasked.
+     */
+    default void onSlowFrame(Connection connection, long elapsedSeconds) {}
+
     /** {@code frame} holds one body and is released when this method returns, unless the listener retains it. */
     void onFrame(Connection connection, ByteBuf frame);
 

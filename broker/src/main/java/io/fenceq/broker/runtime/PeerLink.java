@@ -30,6 +30,9 @@ public final class PeerLink<I, O extends MessageLite> implements Link<O>, Connec
     private final RoleLoop<?> roleLoop;
     private final Parser<I> parser;
     private final @Nullable Function<Link<O>, LinkListener<I>> acceptor;
+    /** Of an accepted link: the frame that makes its listener send a sign of life. */
+    private @Nullable I ping;
+
     private @Nullable Connection connection;
 
     /** Null until the core accepts the link, and after it closes the link. */
@@ -54,7 +57,9 @@ public final class PeerLink<I, O extends MessageLite> implements Link<O>, Connec
     }
 
     public static ConnectionListener acceptGateway(RoleLoop<?> roleLoop, OwnerRole owner) {
-        return new PeerLink<GatewayFrame, OwnerFrame>(roleLoop, GatewayFrame.parser(), owner::acceptGateway);
+        var link = new PeerLink<GatewayFrame, OwnerFrame>(roleLoop, GatewayFrame.parser(), owner::acceptGateway);
+        link.ping = GatewayFrame.newBuilder().setPing(true).build();
+        return link;
     }
 
     @Override
@@ -86,6 +91,13 @@ public final class PeerLink<I, O extends MessageLite> implements Link<O>, Connec
     public void onBytesReceived(Connection source) {
         LinkListener<I> receiver = listener;
         if (receiver != null) roleLoop.runInRole(receiver::onBytesReceived);
+    }
+
+    @Override
+    public void onSlowFrame(Connection source, long elapsedSeconds) {
+        LinkListener<I> receiver = listener;
+        I frame = ping;
+        if (receiver != null && frame != null) roleLoop.runInRole(() -> receiver.onFrame(frame));
     }
 
     @Override

@@ -33,7 +33,8 @@ public final class IncompleteFrameServer implements AutoCloseable {
 
     /** {@code runTick} connects at its first call, and returns whether the client has timed out. */
     public void assertTimesOutOnlyWithoutBytes(Callable<Boolean> runTick) throws Exception {
-        try (Socket socket = acceptClient(runTick)) {
+        try (Socket socket = acceptSocket(runTick)) {
+            socket.getOutputStream().write(Handshake.readFrame(socket.getInputStream()));
             socket.getOutputStream().write(Ints.toByteArray(TICK_COUNT + 1));
             for (int index = 0; index < TICK_COUNT; index++) {
                 socket.getOutputStream().write(0);
@@ -45,12 +46,11 @@ public final class IncompleteFrameServer implements AutoCloseable {
         }
     }
 
-    /** Runs the first tick, and returns the server's socket after the handshake. */
-    public Socket acceptClient(Callable<Boolean> runTick) throws Exception {
+    /** Runs the first tick, and returns the server's socket before the handshake. */
+    public Socket acceptSocket(Callable<Boolean> runTick) throws Exception {
         assertFalse(clientLoop.submit(runTick).get());
         Socket socket = server.accept();
         socket.setTcpNoDelay(true);
-        socket.getOutputStream().write(Handshake.readFrame(socket.getInputStream()));
         return socket;
     }
 

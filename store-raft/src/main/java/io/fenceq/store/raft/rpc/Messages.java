@@ -114,4 +114,9 @@ public final class Messages {
     public static ByteBuf encodeRejection(long requestId, String reason) {
         return Frames.writeString(startFrame(REJECTED, requestId), reason);
     }
+
+    /** Returns a reply to no request, which a client takes only as a sign of life. */
+    public static ByteBuf encodeKeepAlive() {
+        return startFrame(RESULT, NO_REQUEST_ID);
+    }
 }

@@ -45,6 +45,11 @@ final class ClientRelay implements ConnectionListener {
     }
 
     @Override
+    public void onSlowFrame(Connection connection, long elapsedSeconds) {
+        client.send(Messages.encodeKeepAlive());
+    }
+
+    @Override
     public void onFrame(Connection connection, ByteBuf frame) {
         client.send(Frames.allocateFrame(frame.readableBytes()).writeBytes(frame));
     }

@@ -131,6 +131,11 @@ public final class InMemoryStoreServer implements AutoCloseable {
         }
 
         @Override
+        public void onSlowFrame(Connection connection, long elapsedSeconds) {
+            connection.send(Messages.encodeKeepAlive());
+        }
+
+        @Override
         public void onFrame(Connection connection, ByteBuf frame) {
             byte type = frame.readByte();
             long requestId = frame.readLong();

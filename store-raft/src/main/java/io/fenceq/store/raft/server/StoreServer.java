@@ -168,6 +168,11 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         }
 
         @Override
+        public void onSlowFrame(Connection connection, long elapsedSeconds) {
+            connection.send(Messages.encodeKeepAlive());
+        }
+
+        @Override
         public void onFrame(Connection connection, ByteBuf frame) {
             byte type = frame.readByte();
             long requestId = frame.readLong();

@@ -28,6 +28,9 @@ public final class Peer implements ConnectionListener {
     private static final int MAX_ALIVE_SILENT_TICKS = ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS / Ticks.TICK_MILLIS;
     private static final int MAX_PENDING_REQUESTS = 4_096;
 
+    /** Marks a reply to no request. */
+    static final long KEEP_ALIVE_REQUEST_ID = -1;
+
     private final PeerNetwork network;
     private final String name;
     private final Map<Long, Consumer<Message>> callbacksByRequestId = new HashMap<>();
@@ -142,6 +145,7 @@ public final class Peer implements ConnectionListener {
         Envelope response = network.decodeFrame(frame);
         silentTicks = 0;
         recordProgress(response);
+        if (response.requestId() == KEEP_ALIVE_REQUEST_ID) return;
         requireNonNull(callbacksByRequestId.remove(response.requestId())).accept(response.message());
     }
 

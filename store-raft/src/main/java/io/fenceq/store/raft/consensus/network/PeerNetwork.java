@@ -156,6 +156,14 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         }
     }
 
+    /** A peer of release 0.4.0 closes the connection at this reply, so it is sent only shortly before that peer's timeout. */
+    @Override
+    public void onSlowFrame(Connection connection, long elapsedSeconds) {
+        if (elapsedSeconds > 1)
+            connection.send(
+                    encodeFrame(Peer.KEEP_ALIVE_REQUEST_ID, ErrorResponses.createError("A frame is still arriving")));
+    }
+
     @Override
     public void onFrame(Connection connection, ByteBuf frame) {
         if (isClosed) {

@@ -10,4 +10,11 @@ request behind the burst became overdue, and its shards resent all unconfirmed c
 
 **Cost.** With over 32 KiB in flight, a lost request that no later one overtakes is resent up to 105 ms later.
 
+Running 100 seeds then showed two further faults:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 13 | `FloodDetector` counted a probe's duration but not its demand, and so missed a flood for 3 s. | It skips that time. |
+| 25 | The owner refused its waiting enqueues up to 700 ms after the overload, and `EnqueueThrottle` then refused for an idle owner for 500 ms more. | It lasts 250 ms. Letting single enqueues through did not help. |
+
 **Test.** `AdmissionControlTest.keepsItsThroughputAndRecoversWhenCallersTimeOutAndRetryWithoutLimit`. `.ci/run` runs the whole class on 100 seeds, with unchanged limits.

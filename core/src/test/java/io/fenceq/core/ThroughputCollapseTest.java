@@ -43,6 +43,20 @@ class ThroughputCollapseTest {
         expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 16));
     }
 
+    /** The store has the capacity, but a read and a write together outlast the fixed timeout of a call. */
+    @Test
+    void confirmsEnqueuesWhenEachRoundTripTakesThreeSeconds() {
+        var model = new LoadModel(500, 1);
+        Load load = model.addLoad("load", 4).startWorker();
+        model.setRoundTripMillis(3_000, 3_000);
+        load.tasksPerSecond = 50;
+        load.expectsOutage = true;
+
+        model.runSeconds(30);
+
+        expectFailure("most enqueues failed", () -> assertTrue(load.refusedCount < 750, "most enqueues failed"));
+    }
+
     @Test
     void recoversWhenCallersRetryWithoutLimitOnAStoreWithRecurringStalls() {
         var model = new LoadModel(5_000, 1);
@@ -66,18 +80,6 @@ class ThroughputCollapseTest {
         int handOutCount = runOutageWithUnlimitedRetries(model, load);
 
         checkThroughput(model, load, 2);
-        checkDeliveries(model, load, handOutCount + load.handOutCount);
-    }
-
-    /** The initial minimum of the total window is 512 tasks, which this store takes longer for than the callers' timeout. */
-    @Test
-    void confirmsWithinTheCallersTimeoutAfterAnOutageOfASlowOwner() {
-        var model = new LoadModel(600, 1);
-        Load load = model.addLoad("load", 12).startWorker(4_000);
-        load.tasksPerSecond = 500;
-        int handOutCount = runOutageWithUnlimitedRetries(model, load);
-        model.runSeconds(10);
-        assertTrue(load.acceptedCount >= 0.9 * 10 * load.tasksPerSecond, "acceptedCount=" + load.acceptedCount);
         checkDeliveries(model, load, handOutCount + load.handOutCount);
     }
 

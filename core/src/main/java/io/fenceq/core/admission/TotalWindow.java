@@ -15,11 +15,6 @@ final class TotalWindow {
 
     private static final int MAX_SIZE_PER_MIN_SIZE = 16;
 
-    /** The minimum size lets a burst start at once. On a slow owner it shrinks, until the latency is this or the target. */
-    private static final long MAX_BURST_LATENCY_NANOS = 120 * MILLISECOND;
-
-    private static final int MAX_MIN_SIZE_DIVISOR = 16;
-
     /** Both round trips of an enqueue can wait for a stall, and the window must still grow at that latency. */
     private static final double STALL_FACTOR = 4;
 
@@ -27,10 +22,8 @@ final class TotalWindow {
     private static final double MAX_STALL_WEIGHT = 0.1;
     private static final double UNCERTAIN_STALL_DECAY = 0.1;
 
-    private final double initialMinSize;
+    private final double minSize;
     private final double maxSize;
-    private double minSize;
-    private double maxGapNanos;
     private double baseNanos;
     private double meanStallNanos;
     private double costPerNano;
@@ -38,8 +31,7 @@ final class TotalWindow {
 
     TotalWindow(int maxSize) {
         this.maxSize = maxSize;
-        initialMinSize = Math.max(1.0, (double) maxSize / MAX_SIZE_PER_MIN_SIZE);
-        minSize = initialMinSize;
+        minSize = Math.max(1.0, (double) maxSize / MAX_SIZE_PER_MIN_SIZE);
         size = minSize;
     }
 
@@ -87,12 +79,6 @@ final class TotalWindow {
         baseNanos = nanos;
     }
 
-    /** Also restores the minimum size, which has shrunk because the base was outdated. */
-    void resetBaseLatency(double nanos) {
-        baseNanos = nanos;
-        minSize = initialMinSize;
-    }
-
     void updateSize(Sample sample, long nowNanos, boolean hasRegularWork) {
         if (baseNanos == 0) baseNanos = sample.getMeanNanos();
         double elapsedNanos = (double) (nowNanos - sample.startNanos);
@@ -105,16 +91,6 @@ final class TotalWindow {
         if ((isComparable && sample.getMeanNanos() < baseNanos)
                 || (sample.peakCost < minSize / 4 && sample.peakBulkCost == 0))
             baseNanos += weight * (sample.getMeanNanos() - baseNanos);
-        updateMinSize(sample.getMeanNanos(), elapsedNanos, weight);
         size = constrainToRange(costPerNano * getTargetNanos(), minSize, maxSize);
-    }
-
-    /** Each round trip may have waited for the longest recent gap between results, which a smaller window need not shorten. */
-    private void updateMinSize(double latencyNanos, double gapNanos, double weight) {
-        maxGapNanos = Math.max(Math.min(gapNanos, 2 * latencyNanos), maxGapNanos - gapNanos);
-        double limitNanos = Math.max(MAX_BURST_LATENCY_NANOS + 2 * maxGapNanos, (double) getTargetNanos());
-        double factor = 1 + weight * (Math.min(2, limitNanos / latencyNanos) - 1);
-        minSize =
-                constrainToRange(factor * minSize, Math.max(1, initialMinSize / MAX_MIN_SIZE_DIVISOR), initialMinSize);
     }
 }

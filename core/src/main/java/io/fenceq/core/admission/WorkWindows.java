@@ -126,7 +126,7 @@ final class WorkWindows {
             // If queueing is the cause after all, the latency rises with the window, and a probe corrects the base.
             probe.cancelProbe();
             // The first work to finish is the fastest, and the base follows lower latencies by itself.
-            total.resetBaseLatency(2 * Math.max((double) minStoreNanos, sample.getMeanNanos()));
+            total.setBaseLatency(2 * Math.max((double) minStoreNanos, sample.getMeanNanos()));
             bulk.raiseBase(total.getBaseLatencyNanos());
         }
         if (probe.isRunning()) {

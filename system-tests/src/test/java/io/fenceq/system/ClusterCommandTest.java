@@ -63,6 +63,14 @@ class ClusterCommandTest {
         assertOneLineFailure(
                 "runs with --single-replica",
                 runCommand("store", "replicas", "--address=" + findNode("store").address(), "--add=store-1"));
+        assertOneLineFailure(
+                "--add and --remove both name [store-1]",
+                runCommand(
+                        "store",
+                        "replicas",
+                        "--address=" + findNode("store").address(),
+                        "--add=store-1",
+                        "--remove=store-1"));
         Outcome verification =
                 runCommand("store", "verify", "--address=" + findNode("store").address());
         assertEquals(0, verification.exitStatus(), verification.output());

@@ -1,5 +1,6 @@
 package io.fenceq.cli.store;
 
+import com.google.common.collect.Sets;
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
 import java.io.IOException;
@@ -36,6 +37,10 @@ final class StoreReplicasCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Set<String> conflictingNames = Sets.intersection(addedNames, removedNames);
+        if (!conflictingNames.isEmpty()) {
+            throw new IOException("--add and --remove both name " + conflictingNames + "; nothing was changed");
+        }
         StoreAdmin admin = tls.createStoreAdmin();
         String nodeName = admin.getStatus(address, STATUS_TIMEOUT).nodeName();
         if (removedNames.contains(nodeName)) {

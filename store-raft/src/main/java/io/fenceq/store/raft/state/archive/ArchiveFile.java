@@ -40,6 +40,8 @@ abstract class ArchiveFile {
     final ByteBuffer readFooter() throws IOException {
         long endOffset = sizeBytes - Integer.BYTES;
         int length = readBytes(endOffset, Integer.BYTES).getInt();
+        // Zeros would pass as an empty block, whose checksum is 0.
+        if (length == 0) throw createCorruption(endOffset);
         return readBlock(endOffset - CHECKSUM_BYTES - length, length);
     }
 

@@ -177,6 +177,19 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
         assertThrows(IOException.class, () -> Archive.verifyFile(file));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1.segment", "2.index"})
+    void namesAFileWhoseEndIsZeroed(String fileName) throws IOException {
+        writeRows(0, 100, row -> WEEK_MILLIS, "v".repeat(200));
+        Path file = directory.resolve(fileName);
+        byte[] content = Files.readAllBytes(file);
+        Arrays.fill(content, content.length - 16, content.length, (byte) 0);
+        Files.write(file, content);
+
+        IOException failure = assertThrows(IOException.class, () -> Archive.verifyFile(file));
+        assertTrue(failure.getMessage().contains(fileName + " is corrupt"), failure.getMessage());
+    }
+
     @Override
     public void writeManifest(byte[] newManifest) {
         manifest = newManifest;

@@ -39,6 +39,7 @@ final class MemberRegistry {
 
     private final Listener listener;
     private final AdaptiveTimeout timeout;
+    private final FalseRemovals falseRemovals = new FalseRemovals();
     private final Map<String, Registration> registrationByName = new HashMap<>();
     private final Map<String, Long> removalMillisByName = new HashMap<>();
 
@@ -87,6 +88,7 @@ final class MemberRegistry {
         var registration = new Registration(subscriber, requestId, heartbeat, nowMillis, joinMillis);
         registrationByName.put(member.name(), registration);
         removalMillisByName.remove(member.name());
+        if (previous == null) falseRemovals.recordJoin(member, registrationByName.size(), nowMillis);
         Member previousMember = previous == null ? null : previous.getMember();
         if (!member.equals(previousMember)) listener.onMemberUpdated(previousMember, member);
         return registration;
@@ -111,6 +113,7 @@ final class MemberRegistry {
         long timeoutMillis = isMajorityLate(nowMillis)
                 ? 2 * longTimeoutMillis
                 : timeout.getTimeoutMillis(nowMillis) * getHeartbeatFactor();
+        timeoutMillis = Math.max(timeoutMillis, longTimeoutMillis * falseRemovals.computeTimeoutFactor(nowMillis));
         for (Registration registration : List.copyOf(getRegistrations())) {
             long silenceMillis = nowMillis - registration.heartbeatMillis();
             if (silenceMillis >= Math.max(timeoutMillis, isNew(registration, nowMillis) ? longTimeoutMillis : 0)) {
@@ -157,6 +160,7 @@ final class MemberRegistry {
 
     private void removeMember(Member member, String reason, long nowMillis) {
         registrationByName.remove(member.name());
+        falseRemovals.recordRemoval(member, nowMillis);
         if (removalMillisByName.size() < MAX_MEMBERS) removalMillisByName.put(member.name(), nowMillis);
         // The other brokers now take its shards and clients, which can delay their heartbeats.
         timeout.holdLongTimeout(nowMillis);

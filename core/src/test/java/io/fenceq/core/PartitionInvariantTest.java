@@ -6,9 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionRecord;
-import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.WriteOperation.Commit;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -39,38 +37,16 @@ class PartitionInvariantTest {
         var broker = new SingleBroker();
         broker.createQueue("charges", "");
         broker.enqueueTasks("charges", "account-7", "charge-81");
-        List<WriteOperation> writes = broker.takeSnapshot().stream()
-                .map(write -> write instanceof Commit commit ? corruptCommit(commit, corruption) : write)
-                .toList();
+        List<WriteOperation> writes = broker.convertSnapshot(
+                (key, value) -> key[0] == RowKeys.PARTITION && key[key.length - 1] == RowKeys.RECORD_SUFFIX
+                        ? corruptRecord(value, corruption)
+                        : value);
 
         var failure = assertThrows(IllegalStateException.class, () -> {
             broker.restoreShards(writes, shard -> true);
             broker.call("lease_tasks {queues: 'charges' max_tasks: 1 wait_millis: 1000}");
         });
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
-    }
-
-    private static Commit corruptCommit(Commit commit, Consumer<PartitionRecord.Builder> corruption) {
-        var mutations = new Mutations.Builder();
-        commit.mutations().forEach(new Mutations.Visitor() {
-            @Override
-            public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                boolean isRecord = key[0] == RowKeys.PARTITION && key[key.length - 1] == RowKeys.RECORD_SUFFIX;
-                mutations.put(key, isRecord ? corruptRecord(value, corruption) : value, expiresAtMillis);
-            }
-
-            @Override
-            public void delete(byte[] key) {
-                mutations.delete(key);
-            }
-        });
-        return new Commit(
-                commit.shard(),
-                commit.owner(),
-                commit.epoch(),
-                commit.sequence(),
-                commit.shardTimeMillis(),
-                mutations.build());
     }
 
     private static byte[] corruptRecord(byte[] value, Consumer<PartitionRecord.Builder> corruption) {

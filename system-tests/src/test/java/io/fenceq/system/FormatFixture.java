@@ -1,5 +1,6 @@
 package io.fenceq.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.cli.cluster.ClusterOptions;
@@ -8,6 +9,7 @@ import io.fenceq.client.FenceqClient;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
+import io.fenceq.store.raft.consensus.disk.FileIdentity;
 import io.fenceq.store.raft.consensus.node.NodeIdentity;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,6 +53,23 @@ final class FormatFixture {
                         record.toBuilder()
                                 .setMarkerIdentity(identity.toString())
                                 .build());
+        for (Path identityDirectory : listIdentityDirectories(raftDirectory)) {
+            Path progressMarker = identityDirectory.getParent();
+            String checksum = Integer.toUnsignedString(
+                    Disk.computeCrc(UTF_8.encode(FileIdentity.readIdentity(identityDirectory))));
+            Files.move(
+                    progressMarker,
+                    progressMarker.resolveSibling(
+                            progressMarker.getFileName().toString().replaceFirst("-\\d+", "-" + checksum)));
+        }
+    }
+
+    /** Returns the empty directory inside each progress marker. The marker's name has the checksum of its identity. */
+    private static List<Path> listIdentityDirectories(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(path -> path.endsWith("identity") && Files.isDirectory(path))
+                    .toList();
+        }
     }
 
     static boolean hasSampleFlows(Path archive) {
@@ -95,6 +114,8 @@ final class FormatFixture {
                 output.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
                 Files.copy(file, output);
             }
+            for (Path path : listIdentityDirectories(directory))
+                output.putNextEntry(new ZipEntry(directory.relativize(path) + "/"));
         }
     }
 
@@ -114,7 +135,8 @@ final class FormatFixture {
             for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
                 Path target = directory.resolve(entry.getName());
                 Files.createDirectories(target.getParent());
-                Files.copy(input, target);
+                if (entry.isDirectory()) Files.createDirectory(target);
+                else Files.copy(input, target);
             }
         }
     }

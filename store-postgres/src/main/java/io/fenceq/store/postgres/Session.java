@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
 
 /** One connection to a cluster's database. One thread uses it, and any thread may close it. */
 final class Session implements AutoCloseable {
@@ -103,9 +104,14 @@ final class Session implements AutoCloseable {
         connection.setAutoCommit(true);
     }
 
-    /** A commit whose wait for a synchronous standby was cancelled succeeds with only a warning. */
+    /** A commit whose wait for a synchronous standby was cancelled succeeds with only a warning. That has no SQLSTATE of its own, and its text may be translated. */
     private static void throwOnWarning(@Nullable SQLWarning warning) throws SQLException {
-        if (warning != null) throw warning;
+        for (SQLWarning next = warning; next != null; next = next.getNextWarning()) {
+            String sourceFile = next instanceof PSQLWarning serverWarning
+                    ? serverWarning.getServerErrorMessage().getFile()
+                    : null;
+            if (sourceFile == null || sourceFile.endsWith("syncrep.c")) throw next;
+        }
     }
 
     @Override

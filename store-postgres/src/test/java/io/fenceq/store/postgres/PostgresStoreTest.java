@@ -386,6 +386,17 @@ class PostgresStoreTest {
         assertEquals(new WriteResult.Committed(1), result);
     }
 
+    /** Long before a transaction ID wraparound, every write gets a warning. */
+    @Test
+    void confirmsCommitDespiteUnrelatedWarning() throws Exception {
+        BlockingStore store = connect();
+        executeSql("""
+                CREATE FUNCTION raise_warning() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE WARNING 'unrelated'; RETURN NEW; END$$;
+                CREATE TRIGGER raise_warning BEFORE UPDATE ON fenceq.leases FOR EACH ROW EXECUTE FUNCTION raise_warning()""");
+
+        assertInstanceOf(WriteResult.Acquired.class, store.write(ACQUIRE));
+    }
+
     @Test
     void finishesCheckpointThatExceedsDefaultStatementTimeout() throws Exception {
         connect().close();

@@ -12,3 +12,4 @@ does not recheck a `ctid` condition there.
 **Cost.** One index look-up per deleted row.
 
 **Test.** `PostgresStoreTest.keepsRowThatReplacesExpiredRowDuringSweep`. Without the fix, it fails on 15.13; on 15.15 and later the server hides the bug.
+So `.ci/run` also runs it on 15.13 from conda-forge.

@@ -6,8 +6,9 @@ closed its link to an owner after 2 s, a replica its link to a peer after 3 s, a
 **Cause.** Only a complete frame reset the three silence timers.
 
 **Fix.** `Connection` reports each read that completes no frame, and that resets them too.
+A sender's ping waits behind its own large frame, so the receiver also sends a sign of life once a second while such a frame arrives.
+The socket's progress cannot replace that, because its buffer hides megabytes.
 
-**Cost.** No protocol change. A peer that keeps sending slowly keeps its link. A sender still gets no sign of life while its own large frame is in
-transit, because its ping waits behind that frame.
+**Cost.** A peer that keeps sending slowly keeps its link. A replica of 0.4.0 takes that sign of life for an error, and closes its link after 2 s instead of 3 s.
 
-**Tests.** `OwnerLinkTest`, `PeerTest` and `NodeConnectionTest`, whose `staysOpenWhileServerReadsLargeFrame` is an expected failure.
+**Tests.** `OwnerLinkTest`, `PeerTest` and `NodeConnectionTest`. On real processes, a task that took 6 s to cross a link closed each of the three kinds before, and none afterwards.

@@ -4,11 +4,15 @@
 
 **Cause.** A credit stays reserved until its lease is committed, and an owner resent that commit without a time limit.
 
-**Partial fix.** An owner that reports a group as unreachable, after 3 s, ends its tenures there. That returns the credits as a takeover does.
+**Fix.** An owner ends its tenures in a group that is silent for 3 s while heartbeats or another group are answered. That returns the credits as a takeover does.
+It also compares the groups' latencies, and announces the tasks of slow ones as such. The gateway, which knows the slots, [limits their share](../docs/dispatch.md#slow-store-groups).
 
-**Cost.** Those shards are loaded again after the outage. Their shard time stands still meanwhile, so their deadlines pass later by its duration.
+| Real processes, 16 slots: tasks/s of the healthy replica set | Before | After |
+|---|---|---|
+| The other set's fsync takes 0.9 s | 17 | 200 to 250 |
+| Set 0 is dead | 0 | About 250 |
 
-**Still open.** A group that answers slowly: with 0.9 s per write, the healthy group's queue ran 12 tasks in 3 s, and all 60 without the delay. Group 0 is never reported, because it holds the membership.
-A limit on each group's credits was not built: an owner knows neither a worker's slots nor whether all groups are slow.
+**Cost.** A failed group's shards are loaded again after the outage. Their shard time stands still meanwhile, so their deadlines pass later by its duration.
+A slow group gets fewer slots. `Pull` and `Announcement` each have a new field, and the limit applies only if both brokers have this release. A poll without a wait can still wait for a slow group's commit, because it must not return nothing.
 
-**Test.** `SlowStoreGroupScenarioTest`, with an expected failure for the slow group.
+**Test.** `SlowStoreGroupScenarioTest`.

@@ -159,7 +159,7 @@ final class DataLossDetector implements AutoCloseable {
             session.executeQuery(RECORD_LOSS, row -> {}, "it lacks commits that a broker has seen");
         }
         throwOnLoss(session, READ_LOSS_REASON + " AND NOT " + IS_REFUTABLE);
-        if (files != null && !hasCommitted()) commits.addAll(checkCommitsOfOtherLocations(session, files));
+        if (files != null) commits.addAll(checkCommitsOfOtherLocations(session, files));
 
         int[] awaitedWitnessCount = {0};
         session.runInTransaction(() -> awaitedWitnessCount[0] = verifyServerStart(session, commits));
@@ -181,12 +181,15 @@ final class DataLossDetector implements AutoCloseable {
         throwOnLoss(session, UPDATE_REPLICATION);
     }
 
-    /** Records no loss, because a trial run on a copy of the database must not stop the brokers of the original. */
-    private static List<Witness.Commit> checkCommitsOfOtherLocations(Session session, WitnessFiles files)
-            throws SQLException {
+    /**
+     * Returns those that the database has. A missing one refuses only this client's start, because a trial run on a copy of
+     * the database must not stop the brokers of the original.
+     */
+    private List<Witness.Commit> checkCommitsOfOtherLocations(Session session, WitnessFiles files) throws SQLException {
         List<Witness.Commit> commits = files.readCommits(false);
         List<Witness.Commit> missingCommits = Witness.findMissingCommits(session, commits);
-        if (missingCommits.isEmpty()) return commits;
+        commits.removeAll(missingCommits);
+        if (missingCommits.isEmpty() || hasCommitted()) return commits;
         throw createLossRefusal(
                 "it lacks commits that a broker of this machine made under another URL (if that was a disposable copy, delete "
                         + missingCommits.stream().map(files::getFile).toList() + ")");

@@ -124,6 +124,9 @@ class WitnessTest {
 
     @Test
     void keepsTenureThroughCrashUnlessWitnessIsMissing() throws Exception {
+        try (BlockingStore localClient = clients.connectClient(server.getUrl("postgres"), stateDirectory)) {
+            localClient.write(WriteOperation.createLeaseProbe(0));
+        }
         server.kill();
         server.restart();
         assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "kept")));

@@ -4,4 +4,4 @@ Earlier benchmarks (run by models) found it. `ThroughputCollapseTest` has an exp
 
 | Collapse | In the model | On real processes |
 |---|---|---|
-| Waiting tasks on PostgreSQL | A row that a checkpoint has seen costs four more. After 4 s without workers, about 1,100 of 3,000 tasks/s are handed out for 20 s. | Not tried |
+| Waiting tasks on PostgreSQL | A row that a checkpoint has seen costs four more. After 4 s without workers, about 1,100 of 3,000 tasks/s are handed out for 20 s. | [Not reproduced with spare capacity](postgres-store.md#the-cost-of-a-backlog) |

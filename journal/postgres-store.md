@@ -68,6 +68,21 @@ Not tried: leaving out a row that a later cached commit replaces, as the Raft st
 rows that never reached a table; spreading a checkpoint round over its interval; a filter for the reads of absent task keys; a profile
 of the brokers.
 
+## The cost of a backlog
+
+One broker, one PostgreSQL 15 server with 1 GB of `shared_buffers`, the `peer` workload, and a machine with a load average of 33 to 94 on 32 cores. All queues were paused and resumed. One run each.
+
+| Store, tasks/s | Pause | Store's CPU per task before it, and from it (µs) | After it |
+|---|---|---|---|
+| PostgreSQL, 10,000 | The load's last 10 s | 156, 236 | Drained at up to 44,000 tasks/s |
+| Built-in store, 10,000 | The same | 57, 100 | Drained at up to 32,000 tasks/s |
+| PostgreSQL, 20,000 | 5 s | 85, 105 | About 25,000 tasks/s; caught up after 22 s |
+
+A waiting task doubled the checkpoints' page accesses, from 33 to 67, because its rows are inserted and deleted. That is the work of storing a backlog, and the built-in store's cost rose as much.
+So with spare capacity, throughput did not fall. At twice the cost, the model of `ThroughputCollapseTest` keeps over half of its load too; its expected failure assumes three times.
+A load above half to two thirds of the database's capacity can still keep a backlog from draining, and no fix was tried for that. Two runs on a saturated machine fell behind before their pause, and so showed nothing.
+[Bad statistics](postgres-statistics-of-empty-table.md) and [old snapshots](postgres-old-snapshot.md) slowed the store far below its capacity; whether they caused the collapses above is unknown.
+
 ## Beside a plain SQL queue, before 0.4.0
 
 The `peer` workload, beside a plain SQL queue that batches its inserts and leases the oldest task of each ordering key with

@@ -28,7 +28,21 @@ class ThroughputCollapseTest {
     @Test
     void keepsThroughputAfterTasksHaveOutlivedACheckpoint() {
         var model = new LoadModel(5_000, 1);
-        model.setCheckpointedRowCost(4);
+        Load load = createCheckpointedBacklog(model, 4);
+
+        expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 16));
+    }
+
+    /** With its tables in memory, PostgreSQL spends at most twice as much on a task that outlives a checkpoint. */
+    @Test
+    void keepsThroughputAtMeasuredCheckpointCost() {
+        var model = new LoadModel(5_000, 1);
+
+        checkThroughput(model, createCheckpointedBacklog(model, 2), 16);
+    }
+
+    private static Load createCheckpointedBacklog(LoadModel model, int checkpointedRowCost) {
+        model.setCheckpointedRowCost(checkpointedRowCost);
         Load control = model.addLoad("control", 4).startWorker();
         Load load = model.addLoad("load", 4);
         control.tasksPerSecond = 3_000;
@@ -38,9 +52,7 @@ class ThroughputCollapseTest {
         load.tasksPerSecond = 3_000;
         load.expectsOutage = true;
         model.runSeconds(4);
-        load.startWorker();
-
-        expectFailure(LOW_THROUGHPUT, () -> checkThroughput(model, load, 16));
+        return load.startWorker();
     }
 
     /** The store has the capacity, but a read and a write together outlast the fixed timeout of a call. */

@@ -432,6 +432,8 @@ public final class Recovery {
         // A Raft message can have raised the vote's term, and a damaged log names no members.
         long dataTerm =
                 Math.max(own.getLastEntry().getTerm(), own.getStateEntry().getTerm());
+        // A surveyed copy has taken part in the recovery of its vote's term, and counts towards the majority.
+        if (own.getIsSurveyedCopy()) dataTerm = getOwnTerm();
         boolean isDiskObsolete =
                 own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0
                         && predatesRecovery(dataTerm, survey.members());

@@ -166,6 +166,19 @@ final class RecoveryRaceTest implements PeerLinks {
         assertTrue(isAdmitted);
     }
 
+    @Test
+    void aSurveyedCopyKeepsItsLogAfterARestart() throws IOException {
+        disk.log.add(new ModelDisk.Entry(1, 0, members, List.of()));
+        disk.durableIndex = 1;
+        disk.votes.abstainThroughTerm(3);
+        disk.votes.markAsSurveyedCopy();
+
+        answerPoll(createStatus(10).setRecoveryTerm(3), "b", "c", "b", "c", "b");
+
+        assertTrue(isAdmitted);
+        assertEquals(1, disk.durableIndex);
+    }
+
     private void startWithoutPeers(long term) throws IOException {
         disk.votes.setIntact(true);
         disk.votes.setTermAndVote(term, "");

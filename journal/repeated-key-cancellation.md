@@ -6,8 +6,8 @@
 
 **Cause.** The command selects the key's first task in each run, and did not name it.
 
-**Fix.** After an unknown outcome it names the task, and both it and the manual direct the repeat to `task cancel`. A second `key cancel` cannot be told from a deliberate one, so it still selects the next task.
+**Fix.** After an unknown outcome it names the task, and both it and the manual direct the repeat to `task cancel`. With `--yes`, it refuses if the key's history has a cancellation of the last 15 minutes; otherwise its question names the task.
 
-**Cost.** None.
+**Cost.** A script that cancels several tasks of one key must name them.
 
-**Test.** `IncompleteCommandTest.namesTheSelectedTaskIfAKeysRepairHasAnUnknownOutcome`.
+**Test.** `IncompleteCommandTest.cancelsNoSuccessorIfAKeysCancellationIsRepeated`.

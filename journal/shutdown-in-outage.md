@@ -8,11 +8,11 @@ idle worker, in both SDKs.
 **Cause.** A stopping stream was finished 1 s after its loss, whether or not it had connected again.
 
 **Fix.** A stream that ended with unused credits is finished only after a later one has been subscribed for 1 s. After a silent broker it
-waits 6 s, because a broker that is cut off keeps its shards for 3 s, and only their next owner sends the notices. A takeover that is slower
-than these waits still leaves the task to its lease: the protocol has no end of the notices.
+waits 6 s, because a broker that is cut off keeps its shards for 3 s, and only their next owner sends the notices. Those waits serve brokers of 0.4.0.
+A later gateway withholds `unsubscribed` from a session that may have lost a hand-out, until each shard of its queues is open at an owner that has no notice left to send.
 
-**Cost.** A shutdown takes its whole timeout while no broker is reachable. `abort()` does not wait.
+**Cost.** A shutdown takes its whole timeout while no broker is reachable, or after a lost stream while one of its shards has no owner. `abort()` does not wait.
 
 **Test.** `WorkerSessionTest.shutdownInOutageAwaitsNextStreamAndItsNotices` and `shutdownAfterSilentStreamAwaitsNoticesOfNextOwner`;
 `slow-links.test.js`.
-`WorkerSessionTest.shutdownAwaitsNoticesOfSlowTakeover` is an expected failure.
+`WorkerShutdownScenarioTest` delays the takeover by 10 s.

@@ -198,18 +198,16 @@ test("failed batches that share a task can be repeated in their original order",
   assert.equal(stream.requests.at(-1).getTask?.taskKey, "fee");
 });
 
-test("known issue: a shutdown awaits the notices of a slow takeover", async (context) => {
+test("a shutdown awaits the notices of a slow takeover", async (context) => {
   const { brokers, session, stream } = await startWorker(context);
   stream.isSilent = true;
   session.shutdown();
   await brokers.advanceTime(1_000);
   const next = await waitForStream(brokers);
   assert.notEqual(next, stream);
-  next.deliver({ unsubscribed: true });
   await brokers.advanceTime(10_000);
 
-  const message = "the stream closed before the notice";
-  await assert.rejects(async () => assert.ok(!next.isClosed, message), { message });
+  assert.ok(!next.isClosed, "the stream closed before `unsubscribed`");
 });
 
 test("a resumed worker claims no lost hand-out beyond its slots", async (context) => {

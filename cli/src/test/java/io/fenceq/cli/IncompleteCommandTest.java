@@ -13,6 +13,7 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.ListKeyHistoryResponse;
 import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.RepairResult;
@@ -21,6 +22,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
 import io.grpc.Server;
@@ -69,15 +71,24 @@ class IncompleteCommandTest {
     }
 
     @Test
-    void namesTheSelectedTaskIfAKeysRepairHasAnUnknownOutcome() throws IOException {
+    void cancelsNoSuccessorIfAKeysCancellationIsRepeated() throws IOException {
         var key = OrderingKey.newBuilder()
                 .setCurrentTask(TaskStatus.newBuilder().setQueue("q").setTaskKey("payout-1"));
-        Function<Request, Response.Builder> broker = request -> request.hasGetOrderingKey()
-                ? Response.newBuilder().setGetOrderingKey(key)
-                : Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, "").toBuilder();
+        var history = ListKeyHistoryResponse.newBuilder();
+        Function<Request, Response.Builder> broker = request -> {
+            if (request.hasGetOrderingKey()) return Response.newBuilder().setGetOrderingKey(key);
+            if (request.hasListKeyHistory()) return Response.newBuilder().setListKeyHistory(history);
+            history.addEntriesBuilder()
+                    .setTaskKey(request.getRepairTask().getTaskKey())
+                    .setState(TaskState.CANCELLED);
+            key.getCurrentTaskBuilder().setTaskKey("payout-2");
+            return Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, "").toBuilder();
+        };
 
         assertEquals(7, runCommand(broker, "key cancel q account --successors release --yes"));
         assertTrue(errors.toString().contains("taskKey=payout-1 of queue=q"), errors.toString());
+        assertEquals(4, runCommand(broker, "key cancel q account --successors release --yes"));
+        assertEquals(1, history.getEntriesCount());
     }
 
     @Test

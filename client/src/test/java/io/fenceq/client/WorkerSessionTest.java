@@ -16,7 +16,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
-import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -366,14 +365,11 @@ class WorkerSessionTest {
         getStream().disconnect();
         session.shutdown();
         environment.advance(500);
-        getStream().deliver(ServerFrame.newBuilder().setUnsubscribed(true));
         environment.advance(10_000);
 
-        KnownIssue.expectFailure("the stream closed before the notice", () -> {
-            assertFalse(getStream().isClosed, "the stream closed before the notice");
-            sendNotice(1);
-            assertTrue(getStream().takeRequest().hasReleaseTask());
-        });
+        assertFalse(getStream().isClosed, "the stream closed before `unsubscribed`");
+        sendNotice(1);
+        assertTrue(getStream().takeRequest().hasReleaseTask());
     }
 
     @Test

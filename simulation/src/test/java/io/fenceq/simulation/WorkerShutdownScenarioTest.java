@@ -14,13 +14,15 @@ import io.fenceq.simulation.cluster.SimulatedClient;
 import io.fenceq.simulation.runtime.SimulatedStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerShutdownScenarioTest {
     private final Scenario scenario = new Scenario(1);
 
-    @Test
-    void releasesALeaseThatItsOwnerCommittedButNeverHandedOut() {
+    @ParameterizedTest
+    @ValueSource(longs = {20, 10_000})
+    void releasesALeaseThatItsOwnerCommittedButNeverHandedOut(long takeoverDelayMillis) {
         SimulatedBroker owner = scenario.getOwner();
         String gatewayName = scenario.getOtherBroker().getNode().getName();
         var client = new SimulatedClient(scenario.cluster, "worker");
@@ -38,7 +40,7 @@ class WorkerShutdownScenarioTest {
         owner.getNode().kill();
         scenario.scheduler.runFor(20 * MILLI);
         client.execute(session::shutdown);
-        scenario.scheduler.runFor(20 * MILLI);
+        scenario.scheduler.runFor(takeoverDelayMillis * MILLI);
         scenario.cluster.getNetwork().unblock(gatewayName, SimulatedStore.NAME);
         scenario.runUntil(session.whenTerminated()::isDone);
 

@@ -26,12 +26,14 @@ import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.CertificateAuthority;
 import io.fenceq.transport.PemFiles;
 import io.fenceq.transport.TransportSecurity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -246,6 +248,48 @@ class SecureClusterTest {
                         ":repairTasks:UNAUTHENTICATED",
                         "admin:updateQueue:INVALID_ARGUMENT"),
                 records);
+    }
+
+    @Test
+    void auditsOperatorCallWhoseBodyNeverEnds() throws Exception {
+        try (Socket socket = connectToSecondBroker()) {
+            String head = "DELETE /v1/queues/unfinished HTTP/1.1\r\nauthorization: "
+                    + adminSecurity.getHttpHeaders().values().iterator().next()
+                    + "\r\ntransfer-encoding: chunked\r\n\r\nnot a size\r\n";
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            assertEquals("HTTP/1.1 400", new String(socket.getInputStream().readNBytes(12), UTF_8));
+        }
+
+        waitUntil(() -> countSecondBrokerRecords("/v1/queues/unfinished") == 1);
+    }
+
+    @Test
+    void auditsEveryCallOfAFloodWithoutAToken() throws Exception {
+        String request = "DELETE /v1/queues/flooded HTTP/1.1\r\n";
+        int sentCount = 0;
+        for (; sentCount < 10_000 && countSecondBrokerRecords("/v1/queues/flooded") == sentCount; sentCount += 500) {
+            try (Socket socket = connectToSecondBroker()) {
+                String requests = (request + "\r\n").repeat(499) + request + "connection: close\r\n\r\n";
+                socket.getOutputStream().write(requests.getBytes(UTF_8));
+                String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+                assertEquals(501, responses.split("HTTP/1.1 401", -1).length);
+            }
+        }
+
+        long missingCount = sentCount - countSecondBrokerRecords("/v1/queues/flooded");
+        KnownIssue.expectFailure(
+                "calls without a record", () -> assertEquals(0, missingCount, "calls without a record"));
+    }
+
+    private static Socket connectToSecondBroker() throws Exception {
+        var address = HostAndPort.fromString(cluster.getHttpAddresses().get(1));
+        return adminSecurity.getHttpSslContext().getSocketFactory().createSocket(address.getHost(), address.getPort());
+    }
+
+    private static long countSecondBrokerRecords(String resource) throws Exception {
+        return Files.readAllLines(Path.of(cluster.findNode("broker-1").logFile())).stream()
+                .filter(line -> line.contains('"' + resource + '"'))
+                .count();
     }
 
     private static void waitForStatusCode(int expected, ClientSecurity security) throws Exception {

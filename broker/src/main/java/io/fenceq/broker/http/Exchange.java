@@ -313,6 +313,7 @@ public abstract class Exchange {
     protected final boolean tryAnswer() {
         boolean isFirst = !isAnswered;
         isAnswered = true;
+        if (body != null) reportOutcome("INCOMPLETE");
         body = null;
         return isFirst;
     }

@@ -4,12 +4,17 @@ import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
+import io.fenceq.protocol.v1.KeyHistoryEntry;
+import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,9 +66,18 @@ public final class KeyCommand {
         @Mixin
         RepairOptions options = new RepairOptions();
 
+        /** Returns false, after printing why, if {@code task} must not be repaired. */
+        boolean checkSelection(TaskStatus task) {
+            return true;
+        }
+
         final ExitStatus repairFirstTask(RepairTaskRequest.Builder repair) throws IOException {
             OrderingKey key = fetchKey(this, queue, orderingKey, 1);
-            if (key.hasCurrentTask()) return options.repairTask(this, key.getCurrentTask(), repair);
+            if (key.hasCurrentTask()) {
+                return checkSelection(key.getCurrentTask())
+                        ? options.repairTask(this, key.getCurrentTask(), repair)
+                        : ExitStatus.CONFLICT;
+            }
             printNote(Failures.ERROR_PREFIX + "orderingKey=" + orderingKey + " has no unfinished task");
             return ExitStatus.NOT_FOUND;
         }
@@ -95,8 +109,34 @@ public final class KeyCommand {
 
     @Command(name = "cancel", description = "Finish the key's first task without running it.")
     static final class CancelCommand extends KeyRepairCommand {
+        private static final Duration REPEAT_WINDOW = Duration.ofMinutes(15);
+
         @Mixin
         RepairOptions.Successors successors = new RepairOptions.Successors();
+
+        /** Without a question that names the task, a repeat of the command would cancel a successor that it has released. */
+        @Override
+        boolean checkSelection(TaskStatus task) {
+            if (!options.confirmation.isGiven || options.isDryRun) return true;
+            var query = ListKeyHistoryRequest.newBuilder()
+                    .setQueue(queue)
+                    .setOrderingKey(orderingKey)
+                    .setFromTime(System.currentTimeMillis() - REPEAT_WINDOW.toMillis())
+                    .setPageSize(ListingCommand.MAX_PAGE_SIZE);
+            do {
+                var page = sendRequest(Request.newBuilder().setListKeyHistory(query))
+                        .getListKeyHistory();
+                for (KeyHistoryEntry entry : page.getEntriesList()) {
+                    if (entry.getState() != TaskState.CANCELLED) continue;
+                    printNote(Failures.ERROR_PREFIX + "taskKey=" + entry.getTaskKey()
+                            + " has already been cancelled. To cancel taskKey=" + task.getTaskKey() + " of queue="
+                            + task.getQueue() + " too, use `task cancel`.");
+                    return false;
+                }
+                query.setPageToken(page.getNextPageToken());
+            } while (!query.getPageToken().isEmpty());
+            return true;
+        }
 
         @Override
         ExitStatus runCommand() throws IOException {

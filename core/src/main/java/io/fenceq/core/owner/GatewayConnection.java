@@ -70,6 +70,10 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         return writer.isWritable();
     }
 
+    boolean hasPull(long sessionId) {
+        return pullsById.values().stream().anyMatch(pull -> pull.getPull().getSessionId() == sessionId);
+    }
+
     void removePull(long pullId) {
         pullsById.remove(pullId);
     }
@@ -108,17 +112,18 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
             owner.handleRequest(
                     request, response -> sendResponse(response.setId(id).build()));
         }
+        for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());
             subscriber.subscription.answerProbe(subscriber);
             OwnerFrame.Builder answer = append().addAnsweredProbeIds(probe.getProbeId());
-            if (!probe.getShardsList().stream().allMatch(owner::isShardOpen))
+            if (!probe.getShardsList().stream().allMatch(owner::isShardOpen)
+                    || probe.getSessionIdsList().stream().anyMatch(owner::maySendNotice))
                 answer.addIncompleteProbeIds(probe.getProbeId());
         }
         for (long poolId : frame.getClosedPoolIdsList()) {
             owner.dispatcher.unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));
         }
-        for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (long sessionId : frame.getResumedSessionIdsList()) owner.reportMovedSession(sessionId, this);
         if (frame.hasUnreachablePeers()) {
             unreachablePeers = frame.getUnreachablePeers().getIncarnationsList();

@@ -164,6 +164,14 @@ public final class Owner {
         scheduleLeaseNotices();
     }
 
+    /** A pull of the session's previous gateway can still become a lease. */
+    boolean maySendNotice(long sessionId) {
+        return interruptedSessionIds.contains(sessionId)
+                || !interruptedGateways.isEmpty()
+                || listOpenShards().stream().anyMatch(Shard::hasPendingNotices)
+                || connectionsByGatewayId.values().stream().anyMatch(connection -> connection.hasPull(sessionId));
+    }
+
     /** Tells this broker's gateways that a session has reconnected to the gateway of {@code source}. */
     void reportMovedSession(long sessionId, GatewayConnection source) {
         for (GatewayConnection connection : localConnectionsByGatewayId.values()) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The evidence that a poll needs to return nothing: each shard of its queues was open at an owner that has announced its ready
- * tasks, and the routes that led to those shards were not those of deleted queues.
+ * tasks, and the routes that led to those shards were not those of deleted queues. A stopping worker needs the same answers to know that no lease notice follows.
  */
 final class PollProbes {
     private static final long MAX_RETRY_DELAY_NANOS = 500 * MILLISECOND;
@@ -34,6 +34,7 @@ final class PollProbes {
     /** Null if the poll has a prefix, and so concerns all shards. */
     private @Nullable List<QueueRoute> routes;
 
+    private List<Long> sessionIds = List.of();
     private @Nullable Problem refusal;
     private long retryDelayNanos = 10 * MILLISECOND;
     private int pendingCount;
@@ -67,6 +68,12 @@ final class PollProbes {
         return owners.size();
     }
 
+    /** The probes are {@linkplain #isPending pending} until the notices of {@code ids} have arrived. */
+    void awaitNotices(List<Long> ids) {
+        sessionIds = ids;
+        sendProbes();
+    }
+
     void sendProbes() {
         long currentViewVersion = pools.router.membership.getView().version();
         isRepeat = needsRepeat && !hasMissedShard && viewVersion == currentViewVersion;
@@ -89,7 +96,7 @@ final class PollProbes {
             DispatchRequests.of(link)
                     .pollsByProbeId
                     .put(probe.setProbeId(pools.createId()).getProbeId(), this);
-            link.append().addProbes(probe.setPoolId(pool.id));
+            link.append().addProbes(probe.setPoolId(pool.id).addAllSessionIds(sessionIds));
         });
         subscriptionVersion = pool.subscriptions.getVersion();
         onAnswered(true);
@@ -176,7 +183,7 @@ final class PollProbes {
         if (!isClosed) pools.markChanged(pool);
     }
 
-    private boolean isPending() {
+    boolean isPending() {
         return pendingCount > 0 || hasMissedShard || isLookingUp;
     }
 

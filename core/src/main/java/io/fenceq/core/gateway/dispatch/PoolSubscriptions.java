@@ -88,6 +88,12 @@ public final class PoolSubscriptions {
                         == 1;
     }
 
+    /** Returns null if the pool needs every owner, and nothing before the first look-up ends. */
+    @Nullable
+    List<QueueRoute> getRoutes() {
+        return routes;
+    }
+
     int getVersion() {
         return version;
     }

@@ -3,6 +3,7 @@ package io.fenceq.core.gateway.dispatch;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
@@ -11,6 +12,8 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Subscription;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's subscription on one stream. Its credits count tasks, so this class also bounds their bytes: it offers the
@@ -24,7 +27,7 @@ public final class StreamSession extends Session {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int INITIAL_TASK_BYTES = 16 << 10;
     private static final int TASKS_PER_AVERAGE = 32;
-    /** A stopping worker waits this long after a credit in doubt, so that it can release a lease of which a new owner tells it. */
+    /** A stopping worker waits at least this long after a credit in doubt, because an owner of 0.4.0 does not report the end of its notices. */
     private static final long NOTICE_TIMEOUT_NANOS = 1_000 * MILLISECOND;
 
     public final SessionStream stream;
@@ -41,6 +44,8 @@ public final class StreamSession extends Session {
     private long maxCredits = Long.MAX_VALUE;
     private int averageTaskBytes = INITIAL_TASK_BYTES;
     private long noticeDeadlineNanos = Long.MIN_VALUE;
+    private boolean mayHaveLostHandOut;
+    private @Nullable PollProbes noticeProbes;
     private boolean isStopped;
     private boolean isStopAcknowledgmentDue;
 
@@ -51,6 +56,7 @@ public final class StreamSession extends Session {
         this.subscription = subscription;
         liveness = new WorkerLiveness(pools.context, subscription, this::offerCredits);
         pools.addSession(this);
+        mayHaveLostHandOut = subscription.getResumed();
         if (subscription.getResumed()) pools.reportResumption(this);
     }
 
@@ -70,6 +76,7 @@ public final class StreamSession extends Session {
         endedSessions.add(session);
         pools.addSession(session);
         pools.reportInterruption(session);
+        expectNotices();
     }
 
     public boolean defersCompletionResponses() {
@@ -120,6 +127,7 @@ public final class StreamSession extends Session {
     public void close() {
         stop();
         liveness.close();
+        closeNoticeProbes();
         endedSessions.forEach(pools::removeSession);
         pools.removeSession(this);
         pools.registry.leavePool(pool);
@@ -161,7 +169,10 @@ public final class StreamSession extends Session {
 
     @Override
     void onCreditsReturned(int credits, boolean isInDoubt) {
-        if (isInDoubt) noticeDeadlineNanos = pools.context.getNanos() + NOTICE_TIMEOUT_NANOS;
+        if (isInDoubt) {
+            noticeDeadlineNanos = pools.context.getNanos() + NOTICE_TIMEOUT_NANOS;
+            expectNotices();
+        }
         pulledCredits -= credits;
         grantCredits(credits);
     }
@@ -178,8 +189,31 @@ public final class StreamSession extends Session {
 
     public void acknowledgeStopIfDue() {
         if (!isStopAcknowledgmentDue || !pulls.isEmpty() || pools.context.getNanos() < noticeDeadlineNanos) return;
+        if (mayHaveLostHandOut && !checkNoticesComplete()) return;
         isStopAcknowledgmentDue = false;
         stream.append(0).setUnsubscribed(true);
+    }
+
+    private boolean checkNoticesComplete() {
+        if (noticeProbes == null) {
+            List<QueueRoute> routes = pool.subscriptions.getRoutes();
+            if (routes != null && routes.isEmpty()) return false;
+            noticeProbes = new PollProbes(pools, pool, routes, 0);
+            noticeProbes.awaitNotices(Stream.concat(Stream.of(this), endedSessions.stream())
+                    .map(session -> session.id)
+                    .toList());
+        }
+        return !noticeProbes.isPending();
+    }
+
+    private void expectNotices() {
+        mayHaveLostHandOut = true;
+        closeNoticeProbes();
+    }
+
+    private void closeNoticeProbes() {
+        if (noticeProbes != null) noticeProbes.close();
+        noticeProbes = null;
     }
 
     @Override

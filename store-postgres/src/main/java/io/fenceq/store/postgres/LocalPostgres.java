@@ -2,6 +2,7 @@ package io.fenceq.store.postgres;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -131,11 +132,25 @@ public final class LocalPostgres implements AutoCloseable {
                         .toList();
     }
 
-    /** Sends SIGKILL to all of the server's processes. */
+    /** Sends SIGKILL to all of the server's processes, and returns once none uses its shared memory. */
     public synchronized void kill() {
         if (process == null) return;
-        getProcesses().forEach(ProcessHandle::destroyForcibly);
+        try {
+            // A running parent could fork a child that the list lacks.
+            if (process.isAlive())
+                new ProcessBuilder("sh", "-c", "kill -STOP " + process.pid())
+                        .start()
+                        .onExit()
+                        .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        List<ProcessHandle> processes = getProcesses();
+        processes.forEach(ProcessHandle::destroyForcibly);
         process.onExit().join();
+        // A process that nothing has reaped is alive, but has no command line.
+        while (processes.stream().anyMatch(child -> child.info().commandLine().isPresent()))
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(POLL_INTERVAL_MILLIS));
         process = null;
     }
 

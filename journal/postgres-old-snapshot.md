@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The snapshot retains every version of a lease's row, and each write and read visited them all.
 
-**Fix.** Leases, witnesses and a read's checkpoint are found by a backward index scan that stops at the first visible version, and updated by `ctid`.
+**Fix.** Leases, witnesses and a read's checkpoint are found by a backward index scan that stops at the first visible version, and updated by `ctid`. The same script then had 42 ms after five minutes.
 
 **Cost.** One more page access per updated row. The tables still grow until the transaction ends, and the primary key's uniqueness check still visits all versions whenever a row moves to a new page.
 

@@ -2,13 +2,18 @@
 
 Found by an independent tester (a model).
 
-**Symptom.** Eight brokers on three CPUs of a busy machine got 14,000 tasks/s from plain gRPC streams, with a timeout of 0.5 s and no `timeout_millis`.
-After a store pause of 5 s the producers never caught up. It is no regression, and every confirmed task was completed in each of these runs.
+**Symptom.** Eight brokers on three CPUs of a busy machine got tasks from plain gRPC streams, with a timeout of 0.5 s and no `timeout_millis`.
+After a store pause of 5 s the producers caught up slowly or never. It is no regression, and every confirmed task was completed in each of these runs.
 
-| Build | Hand-outs/s, 5 to 45 s after the pause | Unconfirmed tasks after 45 s |
+| Build | Tasks/s | Unconfirmed tasks 45 s after the pause |
 |---|---|---|
-| 0.3.0 | 9,900 to 11,900 | 560,000, and rising |
-| Fixed | 14,200 to 17,300 | 383 |
+| 0.3.0 | 14,000 | 560,000, and rising |
+| Before the fix | 14,000 | 850; 622,000 and rising while a profiler slowed one broker |
+| Before the fix | 20,000 | 238,000 |
+| Fixed | 14,000 | 391 and 577 |
+| Fixed | 20,000 | 238 and 1,669 |
+
+24 cold brokers on six CPUs of an oversubscribed machine did not catch up with an early version of the fix, and were not tried again.
 
 **Causes.**
 

@@ -17,7 +17,7 @@ public final class EnqueueThrottle<D> {
     private static final double PERMITS_PER_REFUSED_TASK = 0.5;
 
     /** A destination is throttled for this long after its receiver's last refusal. */
-    private static final long DURATION_MILLIS = 250;
+    private static final long DURATION_MILLIS = 500;
 
     private static final class Permits {
         double count;

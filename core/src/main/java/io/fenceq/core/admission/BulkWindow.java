@@ -78,8 +78,13 @@ final class BulkWindow {
 
     /** {@code latencyNanos} was measured while bulk work was withheld. A probe has few samples, so it is smoothed. */
     void recordProbe(double latencyNanos) {
-        // The size is outdated if the store has become much faster.
-        if (baseNanos > MAX_PROBE_FACTOR * latencyNanos) hasReachedTarget = false;
+        // A small size is outdated if the store has become much faster. A large one shows only that the base was high.
+        if (baseNanos > MAX_PROBE_FACTOR * latencyNanos && size < INITIAL_SIZE) {
+            hasReachedTarget = false;
+            // With a lower base, jitter would end the growth at once.
+            baseNanos = MAX_PROBE_FACTOR * latencyNanos;
+            return;
+        }
         baseNanos = Math.min(baseNanos, BASE_FACTOR * latencyNanos);
         baseNanos = (baseNanos + Math.min(latencyNanos, MAX_PROBE_FACTOR * baseNanos)) / 2;
     }

@@ -34,3 +34,4 @@ A server start takes 5 s longer if a broker is missing, and then reloads every s
 
 **Test.** `WitnessTest`, and in `DataLossDetectorTest`, `refusesFormerSynchronousStandbyWithoutRunningClient` and `refusesLaggingQuorumStandbyAndAcceptsCurrentOne`.
 `refusesFormerSynchronousStandbyWithoutAnyWitness` is the expected failure for what remains.
+Two earlier scripts were adapted: one waited for a second broker to serve the copy, which that broker now refuses, and one needs its own `--state-dir` for a trial run on a copy.

@@ -12,6 +12,5 @@
     <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty-shaded</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
-    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-testkit</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

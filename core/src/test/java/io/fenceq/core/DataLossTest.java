@@ -253,6 +253,48 @@ class DataLossTest {
     }
 
     @Test
+    void keepsADeadLetterWhoseStepWasInADeletedQueue() {
+        deadLetterStep();
+        loseCancellationsAndKeepDeletion();
+
+        TaskStatus task = broker.getTask("charges", "charge");
+        assertEquals(TaskState.DEAD_LETTERED, task.getState());
+        cancelStep("charges", task.getTaskKey());
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void blocksARedrivenStepOfADeletedQueueAfterItsPredecessor() {
+        deadLetterStep();
+        broker.call("repair_task {queue: 'captures' task_key: '" + STEP_KEY + "' action: REDRIVE}");
+        loseCancellationsAndKeepDeletion();
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+        assertEquals(TaskState.BLOCKED, broker.getTask("charges", "charge").getState());
+    }
+
+    private void deadLetterStep() {
+        broker.createQueue("charges", "");
+        broker.createQueue("captures", "dead_letter: true");
+        broker.enqueueTasks("charges", "account", "charge", "refund");
+        broker.call("complete_task {receipt: '" + broker.leaseTask("charge").getReceipt()
+                + "' next_step {queue: 'captures' payload: 'capture'}}");
+        broker.call("fail_task {receipt: '" + broker.leaseTask(STEP_KEY).getReceipt() + "' permanent: true}");
+    }
+
+    private void loseCancellationsAndKeepDeletion() {
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        cancelStep("captures", STEP_KEY);
+        deleteQueue("captures");
+        broker.restoreShards(snapshot, PARTITIONS);
+    }
+
+    private void cancelStep(String queue, String taskKey) {
+        broker.call("repair_task {queue: '%s' task_key: '%s' action: CANCEL successors: RELEASE_SUCCESSORS}"
+                .formatted(queue, taskKey));
+    }
+
+    @Test
     void keepsTheLabelsOfAQueueWhoseChangeTheCatalogLost() {
         broker.createQueue("charges", "");
         broker.call("update_queue {queue: 'charges' labels {key: 'team' value: 'billing'}}");

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /** Three store nodes, in this process or in their own, with real sockets and disks. */
-final class StoreCluster implements AutoCloseable {
+public final class StoreCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     static final List<String> NODE_NAMES = List.of("store-0", "store-1", "store-2");
 
@@ -36,7 +36,7 @@ final class StoreCluster implements AutoCloseable {
     private final UnaryOperator<StoreNodeOptions.Builder> customizer;
 
     /** Starts no node. */
-    StoreCluster(Path directory, UnaryOperator<StoreNodeOptions.Builder> customizer) throws IOException {
+    public StoreCluster(Path directory, UnaryOperator<StoreNodeOptions.Builder> customizer) throws IOException {
         this.directory = directory;
         this.customizer = customizer;
         for (String name : NODE_NAMES) assignAddress(name);
@@ -53,7 +53,7 @@ final class StoreCluster implements AutoCloseable {
                 (name, address) -> address.replace(LoopbackPorts.HOST, "127.0.0." + (NODE_NAMES.indexOf(name) + 1)));
     }
 
-    void startAndInitialize() throws IOException, InterruptedException {
+    public void startAndInitialize() throws IOException, InterruptedException {
         for (String name : NODE_NAMES) startNode(name);
         new StoreAdmin(TransportSecurity.PLAINTEXT)
                 .initializeCluster(getAddresses().get(0), TIMEOUT);
@@ -92,7 +92,7 @@ final class StoreCluster implements AutoCloseable {
         processes.remove(name).destroyForcibly().onExit().join();
     }
 
-    List<String> getAddresses() {
+    public List<String> getAddresses() {
         return List.copyOf(addressByName.values());
     }
 

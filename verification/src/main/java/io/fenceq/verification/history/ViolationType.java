@@ -22,7 +22,7 @@ public enum ViolationType {
     DECREASED_ATTEMPT("G4"),
     /** A finished task was leased again. */
     REDELIVERED_FINISHED_TASK("G4"),
-    /** A completion, failure, release or extension with a stale attempt or epoch succeeded. */
+    /** A request with a stale attempt succeeded, or an outcome with a stale epoch was applied. */
     ACCEPTED_STALE_RECEIPT("G4"),
     /** A request that was answered with "not applied" took effect. */
     APPLIED_REFUSED_REQUEST("G5"),

@@ -233,17 +233,22 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (!requireKey(operation, task)) return;
         TaskState state = task.getState() == TaskState.DEAD_LETTERED ? TaskState.DEAD_LETTERED : TaskState.BLOCKED;
         QueuePartition origin = partitions.getOriginPartition(task);
-        events.addEvent(
-                task,
-                TaskEvent.Type.BLOCKED,
-                "the store has lost what followed the step in the deleted queue="
-                        + partitions.getPartition(task).getQueueName());
+        // The time of a dead letter's last event is in the key of its history entry.
+        if (state != TaskState.DEAD_LETTERED) {
+            events.addEvent(
+                    task,
+                    TaskEvent.Type.BLOCKED,
+                    "the store has lost what followed the step in the deleted queue="
+                            + partitions.getPartition(task).getQueueName());
+        }
         addContinuation(
                 task.record,
                 Continuation.newBuilder().setQueue(origin.getQueueName()).build());
+        // The move makes the task WAITING, which counts as unacknowledged, unlike DEAD_LETTERED.
+        origin.counters.moveOwnTask(task.getState(), TaskState.WAITING);
         moveToPartition(task, origin);
         task.record.outcome = Outcome.CLOSED;
-        setState(task, state, 0);
+        setState(task, task.record.isSuccessor ? TaskState.WAITING : state, 0);
     }
 
     private static void addContinuation(MutableTaskRecord record, Continuation continuation) {
@@ -454,7 +459,8 @@ public final class TaskLifecycle implements DeadlineHandler {
         boolean awaitsRunAt = task.record.runAt != 0 && task.record.runAt > storage.context.getWallMillis();
         long deadlineMillis = partitions.getPartition(task).sharedDelay.getDueMillis(task, dueMillis);
         long nowMillis = storage.tenure.getShardTimeMillis();
-        if (key != null && key.record.getIsPaused()) setState(task, TaskState.WAITING, dueMillis);
+        if (task.hasLostStep()) setState(task, TaskState.BLOCKED, 0);
+        else if (key != null && key.record.getIsPaused()) setState(task, TaskState.WAITING, dueMillis);
         else if (deadlineMillis > nowMillis) setState(task, TaskState.DELAYED, deadlineMillis);
         else if (awaitsRunAt) setState(task, TaskState.DELAYED, 0);
         else setState(task, TaskState.READY, nowMillis);

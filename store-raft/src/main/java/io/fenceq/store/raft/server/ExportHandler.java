@@ -31,9 +31,7 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses paus
         GroupReplica group = GroupReplica.readGroup(request, groups);
         if (!group.log().isLeader()) return CompletableFuture.failedFuture(new IOException("not the leader"));
         long pauseId = request.isReadable() ? request.readLong() : 0;
-        if (pauseId != 0 && !pauses.isPaused(group, pauseId))
-            return CompletableFuture.failedFuture(
-                    new IOException("the leaders did not take their snapshots within the same second"));
+        if (pauseId != 0 && !pauses.isPaused(group, pauseId)) return createTimeoutFailure();
         CompletableFuture<Long> exportId =
                 host.getExports(groups.indexOf(group)).openExport();
         CompletableFuture<Boolean> applied = new CompletableFuture<>();
@@ -50,9 +48,14 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses paus
                 applied.completeExceptionally(new IOException(failure.name()));
             }
         });
-        // The deferred writes follow the empty one in the log, so the snapshot lacks them.
-        pauses.endPause(group, pauseId);
-        return applied.thenCompose(unused -> exportId);
+        // A snapshot is taken between log entries, and a write that is proposed now could join the empty one's entry.
+        return (pauseId == 0 ? applied : pauses.endPauseAfter(applied, group, pauseId))
+                .thenCompose(wasPaused -> wasPaused ? exportId : createTimeoutFailure());
+    }
+
+    private static CompletableFuture<Long> createTimeoutFailure() {
+        return CompletableFuture.failedFuture(
+                new IOException("the leaders did not take their snapshots within the same second"));
     }
 
     CompletableFuture<ExportChunk> readChunk(ByteBuf request) {

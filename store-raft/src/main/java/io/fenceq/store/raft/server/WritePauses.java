@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Defers a leader's new writes while a backup fixes the snapshots of all groups, so that no snapshot has a write that follows
@@ -38,11 +39,17 @@ final class WritePauses {
         return pause != null && pause.id() == pauseId && pause.leaderTerm() == group.getLeaderTerm();
     }
 
-    void endPause(GroupReplica group, long pauseId) {
+    private void endPause(GroupReplica group, long pauseId) {
         Pause pause = pausesByGroup.get(group);
         if (pause == null || pause.id() != pauseId) return;
         pausesByGroup.remove(group);
         pause.deferredWrites().forEach(Runnable::run);
+    }
+
+    /** Ends the pause once {@code write} has ended. The result tells whether the pause lasted until then. */
+    CompletableFuture<Boolean> endPauseAfter(CompletableFuture<?> write, GroupReplica group, long pauseId) {
+        return write.thenApplyAsync(unused -> isPaused(group, pauseId), eventLoop)
+                .whenCompleteAsync((wasPaused, failure) -> endPause(group, pauseId), eventLoop);
     }
 
     void runOrDeferWrite(GroupReplica group, Runnable write) {

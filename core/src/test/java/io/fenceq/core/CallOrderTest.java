@@ -52,6 +52,14 @@ class CallOrderTest {
     }
 
     @Test
+    void refusesNewTaskBehindDuplicate() {
+        broker.call("call_order {age_millis: 65000} enqueue_tasks {tasks %s tasks %s}"
+                .formatted(formatTask("kept"), formatTask("refund")));
+
+        assertEquals(List.of("kept"), broker.drainTasks());
+    }
+
+    @Test
     void confirmsTaskOfTheBackup() {
         assertTrue(broker.call(formatEnqueue("kept", "age_millis: 65000 repeat: true"))
                 .getEnqueueTask()

@@ -146,11 +146,11 @@ final class EnqueueOperation extends RequestOperation {
         return true;
     }
 
-    /** If the first task exists, so do the earlier ones of its key: a shard loses only its latest commits. */
+    /** Only duplicates pass: a lost task can belong between a duplicate and the next task of the request. */
     private boolean checkCallOrder() {
         if (!request.hasCallOrder()
-                || items.get(0).task.exists()
-                || !shard.dataLoss.isBeforeLoss(request.getCallOrder())) return true;
+                || !shard.dataLoss.isBeforeLoss(request.getCallOrder())
+                || items.stream().allMatch(item -> item.task.exists())) return true;
         replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
         return false;
     }

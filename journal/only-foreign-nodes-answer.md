@@ -13,3 +13,4 @@ Otherwise a broker waits and names the addresses, and a backup fails.
 which must start. A broker keeps no state, so only configuration, such as a certificate authority per cluster, tells the two apart.
 
 **Tests.** `ReplicaSetsTest.refusesForeignClusterWhileOwnClusterIsDown` and `StoreNodeTest.connectsThroughOneReplicaThatKnowsTheOtherAddressAsRemoved`.
+The open case is the expected failure `ReplicaSetsTest.knownIssueRefusesForeignClusterWithAMajorityOfTheAddresses`.

@@ -15,6 +15,7 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
@@ -94,6 +95,23 @@ class ReplicaSetsTest {
                 TimeoutException.class,
                 () -> connection.get(3, TimeUnit.SECONDS),
                 "the client joined the foreign cluster");
+    }
+
+    /** The client has the addresses and answers of a client of the foreign cluster with one stale address. */
+    @Test
+    void knownIssueRefusesForeignClusterWithAMajorityOfTheAddresses() throws Exception {
+        String own = startSet(ReplicaSet.SINGLE);
+        String foreign = startSet(ReplicaSet.SINGLE);
+        String foreignAlias = foreign.replace(LoopbackPorts.HOST, "localhost");
+        long ownClusterId = connectClient(own).getLayout().clusterId();
+        nodes.remove(0).close();
+
+        KnownIssue.expectFailure(
+                "the client joined the foreign cluster",
+                () -> assertEquals(
+                        ownClusterId,
+                        connectClient(own, foreign, foreignAlias).getLayout().clusterId(),
+                        "the client joined the foreign cluster"));
     }
 
     @Test

@@ -5,12 +5,12 @@ A disk that returned after an empty one had replaced it had the same effect.
 
 **Cause.** Peers kept their evidence of a replica's progress only in memory.
 
-**Fix.** Each replica keeps a generation per peer, and that peer saves it. It rises at each start, each second while the log grows, and before the admission of a suspect replica.
+**Fix.** Each replica keeps a generation per peer, and that peer saves it. It rises at each start, [each second](rollback-of-idle-group.md), and before the admission of a suspect replica.
 A peer with a higher value makes the replica suspect. Two replicas exchange votes only after that comparison, and a generation rises only after it, so restarts cannot hide a rollback.
 
 Saving the peers' log positions was rejected: a restart or a replacement need not change them. One counter for all peers was rejected too: a replica that restarts alone would overtake the saved value.
 
-**Cost.** Up to three small file replacements per second and group under load, off the commit path. A start waits up to 2 s for the peers to save a generation. Two status fields, which 0.4.0 ignores.
+**Cost.** Up to three small file replacements per second and group, off the commit path. A start waits up to 2 s for the peers to save a generation. Two status fields, which 0.4.0 ignores.
 
 **What remains, and why no protocol can close it.** Take two executions that agree until c stops and b is snapshotted.
 

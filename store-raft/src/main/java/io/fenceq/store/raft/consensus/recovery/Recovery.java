@@ -85,7 +85,6 @@ public final class Recovery {
     /** The last tick without a complete survey. */
     private long surveyTickCount;
 
-    private Position intervalStartProgress = Positions.ZERO;
     /** The peers whose record of this replica has been compared with its disk. */
     private final Set<String> comparedPeers = ConcurrentHashMap.newKeySet();
 
@@ -161,11 +160,7 @@ public final class Recovery {
 
     public void onTick(boolean hasCluster) {
         tickCount++;
-        if (tickCount % GENERATION_INTERVAL_TICKS == 0) {
-            Position progress = storage.createStatus().getDurableProgress();
-            if (!progress.equals(intervalStartProgress)) generations.startInterval();
-            intervalStartProgress = progress;
-        }
+        if (tickCount % GENERATION_INTERVAL_TICKS == 0) generations.startInterval();
         if (isAdmitted || tickCount % WAIT_LOG_INTERVAL_TICKS != WITNESS_TIMEOUT_TICKS + 1) {
             return;
         }

@@ -53,7 +53,7 @@ final class ModelRaft implements MemberChanges.Leader {
     void onTick() throws IOException {
         if (isLeader()) {
             advanceChange();
-            if (simulation.random.nextInt(3) == 0) appendEmptyEntry();
+            if (!simulation.isIdle && simulation.random.nextInt(3) == 0) appendEmptyEntry();
             for (String peer : Sets.union(disk.getLastEntry().getAllMembers(), new TreeSet<>(newMembers))) {
                 if (isLeader() && !peer.equals(node.name)) sendEntries(peer);
             }

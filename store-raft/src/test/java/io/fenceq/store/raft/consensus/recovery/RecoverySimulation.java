@@ -58,6 +58,9 @@ final class RecoverySimulation {
     private final List<Long> commitTerms = new ArrayList<>(List.of(0L));
     final Map<Long, String> leaderByTerm = new HashMap<>();
 
+    /** Whether the leader gets no commands. */
+    boolean isIdle;
+
     RecoverySimulation(long seed, List<String> names) {
         // The first values of java.util.Random are nearly equal for consecutive seeds.
         this.random = new Random(new SplittableRandom(seed).nextLong());

@@ -259,6 +259,19 @@ final class RecoverySimulationTest {
         });
     }
 
+    @Test
+    void losesNothingAfterABlockLevelRollbackToASnapshotOfAnIdleGroup() {
+        runSeeds(THREE_NAMES, () -> {
+            simulation.isIdle = true;
+            simulation.clock.runFor(5_000);
+            ModelDisk snapshot = simulation.disksByName.get("b").createBlockSnapshot();
+            simulation.clock.runFor(5_000);
+            simulation.isIdle = false;
+
+            assertExposesOutdatedDisk(snapshot);
+        });
+    }
+
     /** Commits without c, and then runs c and {@code outdatedDisk} of b without a, with restarts. */
     private void assertExposesOutdatedDisk(ModelDisk outdatedDisk) throws IOException {
         simulation.crashNode("c");

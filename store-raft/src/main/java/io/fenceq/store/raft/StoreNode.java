@@ -323,6 +323,11 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Void> acceptRollback() {
+            return consensus.acceptRollback();
+        }
+
+        @Override
         public boolean isRecoveryLocked() {
             return directory.isRecoveryLocked();
         }

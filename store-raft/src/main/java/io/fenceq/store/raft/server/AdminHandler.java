@@ -86,7 +86,14 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
                         "accepting a loss requires the recovery lock; use this release's `fenceq store recover`");
                 if (isLossAccepted)
                     startAuditRecord(connection, "recoverMajority", null).log("Operator action");
-                connection.send(Lists.writeStrings(startResult(requestId), host.recoverMajority(isLossAccepted)));
+                boolean isRollbackAccepted = isLossAccepted && body.isReadable() && body.readBoolean();
+                CompletableFuture<Void> rollback =
+                        isRollbackAccepted ? host.acceptRollback() : CompletableFuture.completedFuture(null);
+                replyWhenDone(
+                        connection,
+                        requestId,
+                        rollback.thenApply(unused -> host.recoverMajority(isLossAccepted)),
+                        (findings, output) -> Lists.writeStrings(output, findings));
             }
             case Messages.GET_RECOVERY_LOCK ->
                 connection.send(startResult(requestId).writeBoolean(host.isRecoveryLocked()));

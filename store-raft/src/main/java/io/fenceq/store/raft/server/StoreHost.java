@@ -56,6 +56,9 @@ public interface StoreHost {
     /** See {@link io.fenceq.store.raft.consensus.host.ConsensusHost#recoverMajority}. */
     List<String> recoverMajority(boolean isLossAccepted);
 
+    /** See {@link io.fenceq.store.raft.consensus.host.ConsensusHost#acceptRollback}. */
+    CompletableFuture<Void> acceptRollback();
+
     /** Returns whether a recovery has started and has not yet raised the epochs, so that brokers must wait. */
     boolean isRecoveryLocked();
 

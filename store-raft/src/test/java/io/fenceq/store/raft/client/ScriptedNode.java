@@ -210,6 +210,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
+    public CompletableFuture<Void> acceptRollback() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public boolean isRecoveryLocked() {
         return false;
     }

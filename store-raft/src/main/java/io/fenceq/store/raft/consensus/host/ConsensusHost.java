@@ -142,6 +142,12 @@ public final class ConsensusHost<R> implements AutoCloseable {
                 .toList();
     }
 
+    /** Lets every group continue after an undetected rollback, in a term above those of the lost writes. Can be retried. */
+    public CompletableFuture<Void> acceptRollback() {
+        return CompletableFuture.allOf(
+                groups.stream().map(RaftGroup::acceptRollback).toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Names the loop on which clients' requests arrive, so that no fsync blocks it while this node leads a group. */
     public void setClientEventLoop(EventLoop eventLoop) {
         clientEventLoop = eventLoop;

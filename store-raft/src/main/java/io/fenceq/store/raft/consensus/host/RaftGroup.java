@@ -366,6 +366,24 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return recovery.recoverMajority(isLossAccepted);
     }
 
+    CompletableFuture<Void> acceptRollback() {
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(unused -> startRecoveryTerm(), context.eventLoop());
+    }
+
+    private CompletableFuture<Void> startRecoveryTerm() {
+        // A suspect replica gets its term and generations from its survey.
+        if (!recovery.isIntact()) return CompletableFuture.completedFuture(null);
+        try {
+            Running current = running;
+            if (current == null || isHalted) throw new IOException("Group " + context.group() + " is not running");
+            long term = recovery.acceptRollback();
+            return CompletableFuture.runAsync(() -> current.node().raiseTerm(term), context.workers());
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     long getMinEpoch() {
         return files.getMinEpoch();
     }

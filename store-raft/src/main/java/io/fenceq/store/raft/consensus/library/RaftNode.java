@@ -127,6 +127,13 @@ public final class RaftNode implements MemberChanges.Leader {
             context.tryRunOnWorker(() -> LibraryInternals.checkElectionTimeout(node));
     }
 
+    /** Raises the current term to at least {@code term}. Blocks, and requires an intact replica, because it can campaign. */
+    public void raiseTerm(long term) {
+        // The library steps down for any request with a higher term, and checks no sender of this one.
+        node.handleTimeoutNowRequest(
+                TimeoutNowRequest.newBuilder().setTerm(term).buildPartial(), new ResponseClosure(response -> {}));
+    }
+
     private boolean isPeerAlive(String peerName) {
         Peer peer = network.findPeer(peerName);
         return peer != null && peer.isAlive();

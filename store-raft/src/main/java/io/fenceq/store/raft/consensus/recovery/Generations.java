@@ -77,6 +77,11 @@ public final class Generations {
     void supersedeEarlierDisks(long wallClockMillis) {
         if (hasSupersededEarlierDisks) return;
         hasSupersededEarlierDisks = true;
+        raiseMinGeneration(wallClockMillis);
+    }
+
+    /** Like {@link #supersedeEarlierDisks}, but takes effect at each call. */
+    void raiseMinGeneration(long wallClockMillis) {
         long maxGeneration =
                 acknowledgedGenerationByPeer.values().stream().reduce(pendingRecord.getMinGeneration(), Math::max);
         pendingRecord.setMinGeneration(Math.max(wallClockMillis, maxGeneration + REPLACEMENT_INCREMENT));

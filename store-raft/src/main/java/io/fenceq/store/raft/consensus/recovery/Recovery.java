@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus.recovery;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -125,6 +126,28 @@ public final class Recovery {
             isLossAccepted = true;
         }
         return finding;
+    }
+
+    /**
+     * Records that an operator has accepted an undetected rollback of the group, so that a disk from before the rollback
+     * neither exposes this intact replica nor keeps its log. Returns the term to which the Raft node must advance.
+     *
+     * @throws IllegalStateException while a member may yet show this disk to be older than its own
+     */
+    public long acceptRollback() throws IOException {
+        for (String name : getMembers()) {
+            checkState(
+                    name.equals(nodeName) || comparedPeers.contains(name),
+                    "group %s of %s has no status from %s",
+                    group,
+                    nodeName,
+                    name);
+        }
+        generations.raiseMinGeneration(wallClockMillis.getAsLong());
+        VoteState votes = requireNonNull(storage.findVotes());
+        long recoveryTerm = Math.max(votes.getTerm(), deriveTermFromClock());
+        votes.raiseRecoveryTerm(recoveryTerm);
+        return recoveryTerm + 1;
     }
 
     /** Returns false while {@code peerName} may yet show this disk to be outdated. May be called on any thread. */

@@ -188,6 +188,35 @@ final class ReplicaIntegrityTest {
     }
 
     @Test
+    void replacesTheDataOfALostDiskThatReturnsAfterAnAcceptedRollback() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            List<String> rolledBackNames = List.of("a", "c");
+            cluster.assertNothingLost();
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            for (String name : rolledBackNames)
+                TestFiles.copyDirectory(cluster.getDataDirectory(name), directory.resolve("snapshot-" + name));
+            // Each start raises the generations and the term that b saves.
+            for (int startCount = 0; startCount < 8; startCount++) {
+                for (String name : TestCluster.NAMES) cluster.startReplica(name);
+                cluster.assertNothingLost();
+                TestCluster.NAMES.forEach(cluster::crashReplica);
+            }
+            for (String name : rolledBackNames)
+                TestFiles.rollBackInPlace(directory.resolve("snapshot-" + name), cluster.getDataDirectory(name));
+            Path lostDisk = Files.move(cluster.getDataDirectory("b"), directory.resolve("lost-disk"));
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            cluster.acceptRollback();
+            cluster.assertNothingLost();
+
+            cluster.crashReplica("b");
+            Disk.deleteDirectory(cluster.getDataDirectory("b"));
+            Files.move(lostDisk, cluster.getDataDirectory("b"));
+            cluster.startReplica("b");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
     void stopsOnALostDiskThatStartsBeforeTheRecoveredReplicas() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             restoreLostDiskAfterRecovery(cluster);

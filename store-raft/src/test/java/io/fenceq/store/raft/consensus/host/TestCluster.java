@@ -169,6 +169,17 @@ final class TestCluster implements AutoCloseable {
         names.forEach(name -> getReplica(name).host.recoverMajority(true));
     }
 
+    /** Accepts a rollback on each replica, with the retries of the command. Forgets all confirmed commands. */
+    void acceptRollback() {
+        confirmedValueByPosition.clear();
+        replicasByName.forEach((name, replica) -> waitUntil(
+                name + " accepts the rollback",
+                () -> replica.host
+                        .acceptRollback()
+                        .handle((result, failure) -> failure == null)
+                        .join()));
+    }
+
     Optional<String> findLeader() {
         return replicasByName.entrySet().stream()
                 .filter(entry -> entry.getValue().getLog().isLeader())

@@ -103,15 +103,12 @@ class ReplicaSetsTest {
         String own = startSet(ReplicaSet.SINGLE);
         String foreign = startSet(ReplicaSet.SINGLE);
         String foreignAlias = foreign.replace(LoopbackPorts.HOST, "localhost");
-        long ownClusterId = connectClient(own).getLayout().clusterId();
         nodes.remove(0).close();
 
+        String message = "the client joined the foreign cluster";
         KnownIssue.expectFailure(
-                "the client joined the foreign cluster",
-                () -> assertEquals(
-                        ownClusterId,
-                        connectClient(own, foreign, foreignAlias).getLayout().clusterId(),
-                        "the client joined the foreign cluster"));
+                message,
+                () -> assertThrows(TimeoutException.class, () -> connectClient(own, foreign, foreignAlias), message));
     }
 
     @Test

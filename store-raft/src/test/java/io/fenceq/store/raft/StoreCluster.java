@@ -111,7 +111,11 @@ public final class StoreCluster implements AutoCloseable {
     }
 
     Store connect() throws Exception {
-        return RaftStoreClient.connect(clientLoop, TransportSecurity.PLAINTEXT, getAddresses(), "test")
+        return connect(getAddresses());
+    }
+
+    Store connect(List<String> seedAddresses) throws Exception {
+        return RaftStoreClient.connect(clientLoop, TransportSecurity.PLAINTEXT, seedAddresses, "test")
                 .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 

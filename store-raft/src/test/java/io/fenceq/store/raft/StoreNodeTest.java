@@ -200,6 +200,19 @@ class StoreNodeTest {
     }
 
     @Test
+    void connectsThroughTwoAddressesWhileTheFirstIsUnreachable() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            var expectedLayout = cluster.connect().getLayout();
+            cluster.stopNode("store-0");
+
+            assertEquals(
+                    expectedLayout,
+                    cluster.connect(cluster.getAddresses().subList(0, 2)).getLayout());
+        }
+    }
+
+    @Test
     void clientFollowsAReplicaThatWasAddedAfterItConnected() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             cluster.startAndInitialize();

@@ -79,8 +79,13 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 
 Each file says who found the bug, its cause, the fix, its cost and its test. [Their total cost](cost-of-fixes.md) was measured together.
 
+- [A backup copied a restarted former primary](backup-of-former-primary.md)
+- [A backup lost messages that moved between shards](backup-of-several-instants.md)
+- [A backup of a database that had lost writes claimed to be current](backup-time-after-database-loss.md)
 - [A batch kept the second of two duplicates](batch-keeps-second-duplicate.md)
 - [A batch was split by outdated routes](batch-split-by-cached-routes.md)
+- [A block-level rollback went unnoticed once its witnesses had restarted (partly open)](block-level-rollback.md)
+- [A broker joined a foreign cluster while its own was down](only-foreign-nodes-answer.md)
 - [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
 - [A broker on a database copy reached the original cluster](database-copy-reached-original-cluster.md)
 - [A broker stayed on a refused former primary](broker-stayed-on-refused-primary.md)
@@ -89,10 +94,12 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
 - [A clock jump ended deduplication windows](clock-jump-ends-deduplication-window.md)
 - [A commit above 32 MiB was resent for ever](oversized-commit.md)
+- [A confirmation could shorten a lease at an owner of 0.4.0](confirmation-at-old-owner.md)
 - [A connection that lost only requests moved after 20 s](connection-that-loses-requests.md)
-- [A copy from before the addition of replicas serves alone (open)](early-copy-of-first-replica.md)
+- [A copy from before the addition of replicas served alone](early-copy-of-first-replica.md)
 - [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
 - [A corrupt MANIFEST spread by checkpoint](corrupt-checkpoint-spreads.md)
+- [A crash during the restore of a 0.4.0 checkpoint could stop a node for good](checkpoint-without-term.md)
 - [A database password appeared in errors](password-in-errors.md)
 - [A default isolation level stopped brokers](postgres-default-isolation.md)
 - [A detached synchronous standby is refused](detached-standby-refused.md)
@@ -100,7 +107,10 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A discarded task key became a task](discarded-task-key-becomes-task.md)
 - [A disconnected broker blocked all starts](postgres-migration-lock.md)
 - [A dry run of a purge never ended](dry-run-of-purge.md)
+- [A duplicate let the rest of its batch pass a recovery](duplicate-leads-batch-past-recovery.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
+- [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
+- [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
 - [A handler's close() blocked a concurrent close()](close-in-handler.md)
 - [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
@@ -129,8 +139,10 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A power loss undid a revocation](power-loss-undid-file-changes.md)
 - [A producer never recovered from a burst](producer-after-burst.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
+- [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
 - [A queue that was created again had the deleted queue's SQS attributes](recreated-queue-has-cached-attributes.md)
 - [A queue that was reported as paused handed out tasks](unsynchronized-pause.md)
+- [A reconciled queue lost its labels](reconciliation-drops-labels.md)
 - [A recovered replica exited once more](recovered-replica-exits-again.md)
 - [A refused duplicate call let a successor overtake](refused-duplicate-enqueue.md)
 - [A refused restore migrated a running database](refused-restore-migrated-database.md)
@@ -143,11 +155,15 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A repeated poll restored an expired lease](repeated-poll-revives-lease.md)
 - [A repeated purge deleted later messages](repeated-purge-deletes-later-messages.md)
 - [A replaced archive file went unnoticed](replaced-archive-file.md)
+- [A replay decides deduplication windows again](replay-decides-windows-again.md)
+- [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
 - [A replica change through the removed node could not be repeated](replica-change-through-removed-node.md)
 - [A replica discarded committed entries for an incomplete leader](committed-entry-discarded.md)
 - [A replica that lost the end of its log counted as intact](lost-log-end.md)
 - [A replica that was restored in place counted as intact](restore-in-place.md)
 - [A restarted replica forgot its log hold](forgotten-log-hold.md)
+- [A restore cancelled a task that had left a deleted queue](reconciliation-cancels-continued-task.md)
+- [A restore finished a deletion that had been refused](restore-finishes-refused-deletion.md)
 - [A restored scheduled task overtook the replayed tasks](restored-scheduled-task-order.md)
 - [A retried deletion purged the queue that was created again](retried-deletion-purges-recreated-queue.md)
 - [A retried release hid its message](retried-release-hides-message.md)
@@ -155,6 +171,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A revoked token acted through a slow upload](revoked-token-upload.md)
 - [A role's statement timeout stopped the store](postgres-statement-timeout.md)
 - [A running producer reordered the replay after a restore](replay-behind-failed-enqueue.md)
+- [A scheduled task of a new queue overtook the replay](new-queue-during-replay.md)
 - [A search result opened another account's task](search-opened-another-task.md)
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)
@@ -164,26 +181,39 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A state beyond the longest log survived a recovery](state-beyond-log.md)
 - [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
 - [A step of the database's clock disabled failover](postgres-clock-step.md)
+- [A store whose group directories were deleted started empty](deleted-group-directories.md)
 - [A subscriber was taken for an asynchronous standby](subscriber-taken-for-standby.md)
 - [A successful purge left messages](purge-leaves-messages.md)
+- [A surviving broker ran out of heap](owner-memory-after-takeover.md)
 - [A takeover hid a database's loss from a running broker](takeover-hid-database-loss.md)
+- [A task of 0.3.0 whose key has the form of a step's could not be repaired](task-key-in-step-form.md)
 - [A task was pushed after go_away](push-after-go-away.md)
+- [A throughput collapse that remains](open-throughput-collapses.md)
 - [A warning at connection time stopped a shard](postgres-connection-warning.md)
 - [A worker of a slow broker joined another cluster](slow-broker-hint-unchecked.md)
 - [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
+- [A zeroed archive footer stopped a node without naming the file](zeroed-archive-footer.md)
+- [Adding and removing one replica removed it](replica-added-and-removed.md)
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
 - [An SQS batch failed valid entries](sqs-batch-blames-valid-entries.md)
+- [An SQS listing exhausted the output budget](sqs-listing-exhausts-output-budget.md)
 - [An SQS message that is replayed after a restore has another idempotency key](sqs-replay-changes-idempotency-key.md)
 - [An applied failure or release was answered as stale](applied-outcome-rejected.md)
 - [An archive recovery in standby mode was accepted](archive-recovery-in-standby-mode.md)
 - [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
 - [An evicted partition overwrote the live one](evicted-partition-changed.md)
+- [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)
+- [An operator request with a broken body had no audit record](incomplete-request-without-audit-record.md)
 - [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
+- [Another session's open transaction slowed every commit](postgres-old-snapshot.md)
 - [Arguments of a wrong type in the TypeScript producer](typescript-argument-types.md)
 - [Below the disk reserve, SQS refused repeats and blocked a group](sqs-below-disk-reserve.md)
 - [Brokers resumed after an asynchronous promotion](asynchronous-promotion.md)
+- [Brokers resumed on a database whose loss left no trace in it](undetected-database-loss.md)
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)
+- [Closed pools delayed other pools' catalog look-ups](closed-pools-delay-look-ups.md)
+- [Commits were resent while they only waited behind larger ones](resends-behind-large-requests.md)
 - [Failed enqueues that were repeated in order committed in another order](repeated-enqueues-reordered.md)
 - [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
 - [Headers in a Map were dropped](typescript-map-headers.md)
@@ -191,26 +221,34 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [In a backlog, messages per task grew with the number of brokers](announcements-grow-with-brokers.md)
 - [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
 - [Long names were listed out of order](long-names-listed-out-of-order.md)
-- [No leader after a disk is lost while the leader removes itself](lost-disk-during-leader-removal.md)
+- [No leader after a disk was lost while the leader removed itself](lost-disk-during-leader-removal.md)
 - [No leader after a replica missed a replica change](missed-replica-change.md)
 - [No progress while the brokers are cut off from each other](brokers-cut-off-from-each-other.md)
 - [No progress while the store's leader is cut off from the brokers](unreachable-store-leader.md)
 - [One SQS request stopped the broker](unpaired-surrogate-stops-broker.md)
+- [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
 - [One store group could hold all worker slots](store-group-holds-worker-slots.md)
+- [Opening streams in bulk delayed other calls](stream-flood-delays-calls.md)
+- [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
 - [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
 - [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)
 - [Restarts filled the disk](restarts-fill-the-disk.md)
+- [Runs passed with a stall of some shards](stall-of-some-shards-passed.md)
 - [Runs passed with failed enqueues and stalls](runs-passed-with-failed-enqueues.md)
 - [SQS confirmed a deletion with a handle from before a restore](receipt-of-lost-task.md)
 - [SQS dead-lettered messages that nobody had received](undelivered-message-is-dead-lettered.md)
 - [Settings were accepted but misread](misread-settings.md)
 - [Some refused operator requests had no audit record](unaudited-refusals.md)
+- [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
+- [Statistics of an empty table stalled all queues](postgres-statistics-of-empty-table.md)
 - [Store addresses of two clusters](addresses-of-two-clusters.md)
 - [The Raft library's buffer pool exhausted the heap](replication-buffer-pool.md)
 - [The SDKs confirmed an enqueue from an outdated lookup](enqueue-confirmed-from-cache.md)
 - [The SQS identity of a message omitted its step](sqs-message-identity-omits-step.md)
 - [The TypeScript SDK ignored unknown fields](typescript-unknown-fields.md)
 - [The TypeScript worker started handlers after `shutdown()`](typescript-handlers-after-shutdown.md)
+- [The advised repeat of `key cancel` cancelled the next task](repeated-key-cancellation.md)
+- [The dashboard sent its token to another cluster](dashboard-token-of-other-cluster.md)
 - [The dashboard showed wrong states](dashboard-wrong-states.md)
 - [The emptied first replica elected itself](first-replica-elects-itself.md)
 - [The expiry sweep deleted a new task](expiry-sweep-deleted-new-row.md)
@@ -218,14 +256,15 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [The password file was ignored with several hosts](password-file-with-several-hosts.md)
 - [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)
 - [The soak test did not judge its memory samples](soak-ignored-memory.md)
+- [The warning of a transaction ID wraparound stopped all queues](postgres-wraparound-warning.md)
 - [Three faults of a receive that moves dead letters](sqs-receive-after-moves.md)
-- [Three throughput collapses that remain](open-throughput-collapses.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)
 - [Two relaxed checks](relaxed-status-and-watermark-checks.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)
 - [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
 - [Valid URL parameters were refused](valid-url-parameters-refused.md)
+- [Waiting polls could get completions refused](polls-refuse-completions.md)
 - [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
 - [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)

@@ -17,6 +17,12 @@ virtual machine with JDK 17. The two builds alternated, in the order of the tabl
 | 0dc0be4 | 2.71 / 11.62 / 31.49 | 283.2 | 0.21 |
 | 0.4.0 | 2.54 / 7.18 / 12.20 | 278.1 | 0.13 |
 | 0dc0be4 | 2.37 / 7.94 / 13.13 | 275.3 | 0.04 |
+| 0.4.0 | 4.77 / 21.92 / 37.70 | 279.5 | 2.38 |
+| fcbb8fb | 3.59 / 13.63 / 22.13 | 299.4 | 0.82 |
+| 0.4.0 | 4.82 / 18.08 / 28.51 | 285.1 | 1.93 |
+| fcbb8fb | 3.06 / 13.11 / 26.37 | 296.6 | 0.35 |
+| 0.4.0 | 2.82 / 86.08 / 150.27 | 289.3 | 0.04 |
+| fcbb8fb | 2.58 / 19.65 / 36.93 | 288.7 | 0.02 |
 
-Latency follows the steal, so these runs do not separate the builds. ead904b has only some of the fixes, and 0dc0be4, measured on another machine of that type, all of them.
-Their median CPU times are 5% and 2% above those of 0.4.0, and the ranges overlap. No fix was measured alone.
+Latency follows the steal, so these runs do not separate the builds. ead904b, 0dc0be4 and fcbb8fb have successively more of the fixes, and each ran on another machine of that type.
+Their median CPU times are 5%, 2% and 4% above those of 0.4.0, and the ranges overlap. No fix was measured alone.

@@ -95,6 +95,27 @@ class OverloadTest {
         assertEquals(List.of(), recordInputWindows(1, 0, ClientFrame.newBuilder()));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsTheInputWindowOfAReplayWithAClientClock(int workerTimeMillis) {
+        ClientFrame.Builder frame = ClientFrame.newBuilder().setWorkerTimeMillis(workerTimeMillis);
+        for (int id = 0; id < 100; id++) {
+            var task = EnqueueTaskRequest.newBuilder().setQueue("flooded").setPayload(ByteString.EMPTY);
+            frame.addRequestsBuilder().setId(id).setEnqueueTask(task.setTaskKey("task-" + id));
+        }
+        broker.getGateway().acceptClient(Principal.ANONYMOUS, new WorkerLink()).onFrame(frame.build());
+        broker.advanceMillis(500);
+        broker.pauseMillis(200);
+        broker.advanceMillis(1);
+
+        var link = new WorkerLink();
+        broker.getGateway().acceptClient(Principal.ANONYMOUS, link).onFrame(frame.build());
+        broker.advanceMillis(500);
+
+        assertEquals(100, link.responses.size());
+        assertEquals(workerTimeMillis != 0, link.inputWindows.isEmpty());
+    }
+
     @Test
     void keepsTheInputWindowOfAWorker() {
         ClientFrame.Builder subscription = ClientFrame.newBuilder();
@@ -137,6 +158,27 @@ class OverloadTest {
         assertEquals(1, countRefusals(List.of(responses)));
 
         broker.completeTask(leased);
+    }
+
+    @Test
+    void admitsACompletionWhileAnotherShardFillsItsLimitOnReceipts() {
+        broker.enqueueTasks("flooded", "account", "charge");
+        String extension =
+                "extend_lease {receipt: '" + broker.leaseTask("charge").getReceipt() + "'}";
+        broker.enqueueTasks("other", "account", "payout");
+        String completion =
+                "complete_task {receipt: '" + broker.leaseTask("payout").getReceipt() + "'}";
+        broker.setWritesFailing(true);
+        List<Response> responses;
+        do {
+            responses = broker.submit(extension);
+            broker.advanceMillis(0);
+        } while (responses.isEmpty());
+        assertEquals(1, countRefusals(List.of(responses)));
+
+        List<Response> completionResponses = broker.submit(completion);
+        broker.advanceMillis(0);
+        assertEquals(List.of(), completionResponses);
     }
 
     @Test

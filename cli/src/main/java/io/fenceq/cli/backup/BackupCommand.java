@@ -77,7 +77,7 @@ public final class BackupCommand {
                 """, summary.formatContent(), file);
     }
 
-    @Command(name = "create", description = "Copy the store to a new file while it serves, consistently per shard.")
+    @Command(name = "create", description = "Copy the store to a new file while it serves, as of one instant.")
     static final class CreateCommand implements Callable<Integer> {
         @Mixin
         FileParameter file = new FileParameter();

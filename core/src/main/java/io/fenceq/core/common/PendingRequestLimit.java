@@ -36,7 +36,9 @@ public final class PendingRequestLimit {
                         + ", maxEnqueueBytes=" + maxEnqueueBytes);
         this.maxEnqueues = Math.max(1, maxEnqueues);
         this.maxEnqueueBytes = maxEnqueueBytes;
-        maxReceiptCount = Math.max(OTHER_REQUEST_FACTOR * this.maxEnqueues, context.options.maxLeases());
+        // A shard has a smaller maxEnqueues than its owner, so one stalled shard cannot fill the owner's limit.
+        maxReceiptCount =
+                this.maxEnqueues + Math.max(OTHER_REQUEST_FACTOR * this.maxEnqueues, context.options.maxLeases());
     }
 
     /** Returns whether {@code request} fits. One enqueue of any valid size always does. */

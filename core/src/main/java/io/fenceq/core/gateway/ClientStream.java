@@ -114,6 +114,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         if (frame.getRequestsRouteHints() && producerHints == null) {
             producerHints = new ProducerHints(this, principal, gateway);
         }
+        if (frame.getWorkerTimeMillis() != 0) inputThrottle.recordClientClock();
         callerStatus.transitMillis =
                 delay.recordFrame(frame.getWorkerTimeMillis(), gateway.pools.context.getNanos() / MILLISECOND);
         for (Request request : frame.getRequestsList()) submit(request);

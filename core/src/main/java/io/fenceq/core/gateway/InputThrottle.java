@@ -25,6 +25,7 @@ final class InputThrottle {
     private int remainingThrottledChecks;
     private int windowBytes = Integer.MAX_VALUE;
     private boolean isDisabled;
+    private boolean hasClientClock;
 
     /** Of the tasks without a timeout since the last check: the refused and duplicate ones, less the new ones. */
     private int excessCount;
@@ -41,13 +42,19 @@ final class InputThrottle {
         updateWindow();
     }
 
+    /** The SDKs send their clock, and have a retry budget. Their duplicates are a replay, which needs the full window. */
+    void recordClientClock() {
+        hasClientClock = true;
+    }
+
     void recordResponse(Request request, Response response) {
         int refusedCount = Enqueues.countRefusedTasks(request, response);
         int duplicateCount = countDuplicates(response);
         int newCount = response.hasProblem() ? 0 : Enqueues.countTasks(request) - refusedCount - duplicateCount;
         budget.recordSuccesses(newCount + duplicateCount);
         budget.recordRefusals(refusedCount);
-        if (!request.hasTimeoutMillis()) excessCount += refusedCount + duplicateCount - newCount;
+        if (!request.hasTimeoutMillis())
+            excessCount += refusedCount - newCount + (hasClientClock ? -duplicateCount : duplicateCount);
         updateWindow();
     }
 

@@ -1,0 +1,13 @@
+# A replay of known task keys was throttled like retries
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An SDK repeated 2,000 confirmed tasks a second over a link of 60 ms. Its other enqueues waited up to 25 s. The fix for unlimited retries caused it.
+
+**Cause.** The input throttle counted duplicates as waste.
+
+**Fix.** They count as successes on a stream that sends its clock, as the SDKs do.
+
+**Cost.** None.
+
+**Test.** `OverloadTest.keepsTheInputWindowOfAReplayWithAClientClock`.

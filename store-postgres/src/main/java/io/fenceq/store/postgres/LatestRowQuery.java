@@ -9,7 +9,7 @@ final class LatestRowQuery {
 
     /** Returns a subquery for the row's ctid and columns. With an equality condition, the planner would drop the ORDER BY. */
     static String formatSubquery(String table, String keyColumn, String keyExpression) {
-        return "LATERAL (SELECT ctid, * FROM %1$s WHERE %2$s BETWEEN %3$s AND %3$s ORDER BY %2$s DESC LIMIT 1)"
+        return "LATERAL (SELECT ctid, * FROM %1$s v WHERE v.%2$s BETWEEN %3$s AND %3$s ORDER BY v.%2$s DESC LIMIT 1)"
                 .formatted(table, keyColumn, keyExpression);
     }
 

@@ -13,7 +13,7 @@ One witness is not enough: it may have stopped before the others made the lost c
 **What remains.** If a broker and its state directory are lost together with the primary, nothing shows whether it made further commits. The server is in the same state after an
 archive recovery that lost those, so it may have lost confirmed writes, and stays refused. Backup and restore continues.
 
-**Cost.** An archive recovery to an instant at which no broker ran is accepted by the brokers that ran before it, until one that ran later connects. It reuses no task ID.
+**Cost.** An archive recovery that ends within a segment, at an instant at which no broker ran, is accepted by the brokers that ran before it, until one that ran later connects. It reuses no task ID.
 
 **Test.** In `DataLossDetectorTest`: `acceptsSynchronousStandbyThatWasDetachedBeforePromotion`, `acceptsPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration` and
 `refusesDetachedStandbyThatLacksCommit`. `acceptsDetachedStandbyOnceLastWitnessReturns` has the expected failure for what remains.

@@ -49,23 +49,29 @@ final class DataLossDetector implements AutoCloseable {
               nullif(current_setting('cluster_name'), ''), 'walreceiver')::name::text
             FROM pg_settings WHERE name = 'primary_conninfo' AND setting <> ''""";
 
-    /**
-     * Whether a recovery in standby mode ended as an archive does: at the end of a WAL segment, less a cut record of up to
-     * 4 pages, and with nothing from a live primary. A failed attempt to stream sets the receive LSN to a segment's start.
-     */
-    private static final String HAS_REPLAYED_ONLY_WHOLE_SEGMENTS = """
-            SELECT mod(pg_last_wal_receive_lsn() - '0/0'::pg_lsn, bytes_per_wal_segment) = 0
-              AND mod(pg_last_wal_replay_lsn() - '0/0'::pg_lsn, bytes_per_wal_segment)
-                NOT BETWEEN 1 AND bytes_per_wal_segment - 4 * database_block_size
-              AND (pg_last_xact_replay_timestamp() > pg_postmaster_start_time()) IS NOT TRUE
+    /** Whether the recovery ended as an archive does: at the end of a WAL segment, less a cut record of up to 4 pages. */
+    private static final String IS_AT_END_OF_SEGMENT = """
+            SELECT mod(pg_last_wal_replay_lsn() - '0/0'::pg_lsn, bytes_per_wal_segment)
+              NOT BETWEEN 1 AND bytes_per_wal_segment - 4 * database_block_size
             FROM pg_control_init()""";
+
+    /** Also requires that nothing came from a live primary. A failed attempt to stream sets the receive LSN to a segment's start. */
+    private static final String HAS_REPLAYED_ONLY_WHOLE_SEGMENTS = """
+            SELECT mod(pg_last_wal_receive_lsn() - '0/0'::pg_lsn, bytes_per_wal_segment) = 0 AND (%s)
+              AND (pg_last_xact_replay_timestamp() > pg_postmaster_start_time()) IS NOT TRUE
+            FROM pg_control_init()""".formatted(IS_AT_END_OF_SEGMENT);
 
     /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
     static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
 
-    /** A promoted synchronous standby with a restore_command can get this verdict too. Every other verdict is permanent. */
+    private static final String IS_ARCHIVE_VERDICT = "loss_reason LIKE 'it was recovered from an archive%'";
+
+    /**
+     * A promoted synchronous standby with a restore_command, or a primary that restarted in standby mode, can get these
+     * verdicts too. Every other verdict is permanent.
+     */
     private static final String IS_REFUTABLE =
-            "(is_synchronous AND loss_reason LIKE 'it was recovered from an archive%')";
+            "(" + IS_ARCHIVE_VERDICT + " OR loss_reason LIKE 'a standby that was not synchronous%')";
 
     private static final String UPDATE_IDENTITY =
             """
@@ -95,8 +101,19 @@ final class DataLossDetector implements AutoCloseable {
     private static final String RECORD_LOSS =
             "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL OR " + IS_REFUTABLE + COMMIT_LOCALLY;
 
-    private static final String REFUTE_LOSS =
-            "UPDATE fenceq.timeline SET loss_reason = NULL WHERE " + IS_REFUTABLE + COMMIT_LOCALLY;
+    /**
+     * The parameters are the number of witnesses, and whether this client ran throughout. A further member, or a heartbeat
+     * long after the last commit, shows a broker of 0.4.0, for whose commits nobody has checked.
+     * Files alone refute less, because a restore or a power loss can roll them back as far as the database.
+     */
+    private static final String REFUTE_LOSS = """
+            UPDATE fenceq.timeline SET loss_reason = NULL
+            WHERE %s AND ? >= (SELECT greatest(count(*), 1) FROM fenceq.members)
+              AND NOT EXISTS (SELECT FROM fenceq.members WHERE to_timestamp(heartbeat_at_micros / 1e6)
+                > (SELECT max(committed_at) FROM fenceq.witnesses) + interval '%s s')
+              AND (? OR (is_synchronous AND %s AND (%s) IS NOT TRUE))""".formatted(
+                    IS_REFUTABLE, ServerStart.LIVENESS_WINDOW.toSeconds(), IS_ARCHIVE_VERDICT, IS_AT_END_OF_SEGMENT)
+            + COMMIT_LOCALLY;
 
     private static final String READ_LOSS_REASON =
             "SELECT loss_reason FROM fenceq.timeline WHERE loss_reason IS NOT NULL";
@@ -154,12 +171,17 @@ final class DataLossDetector implements AutoCloseable {
         session.executeQuery(UPDATE_IDENTITY, row -> {});
         List<Witness.Commit> commits = new ArrayList<>(List.of(witness.getLastCommit()));
         if (files != null) commits.addAll(files.readCommits(true));
+        List<Witness.Commit> otherCommits = files == null ? List.of() : files.readCommits(false);
+        // A client that has a row here has written to this database, whatever its URL was.
+        List<Witness.Commit> unknownCommits = Witness.findCommitsWithoutRow(session, otherCommits);
+        commits.addAll(otherCommits);
+        commits.removeAll(unknownCommits);
         if (!Witness.findMissingCommits(session, commits).isEmpty()) {
             ServerStart.recordLossTime(session);
             session.executeQuery(RECORD_LOSS, row -> {}, "it lacks commits that a broker has seen");
         }
         throwOnLoss(session, READ_LOSS_REASON + " AND NOT " + IS_REFUTABLE);
-        if (files != null) commits.addAll(checkCommitsOfOtherLocations(session, files));
+        if (files != null) checkCommitsOfOtherLocations(unknownCommits, files);
 
         int[] awaitedWitnessCount = {0};
         session.runInTransaction(() -> awaitedWitnessCount[0] = verifyServerStart(session, commits));
@@ -181,15 +203,10 @@ final class DataLossDetector implements AutoCloseable {
         throwOnLoss(session, UPDATE_REPLICATION);
     }
 
-    /**
-     * Returns those that the database has. A missing one refuses only this client's start, because a trial run on a copy of
-     * the database must not stop the brokers of the original.
-     */
-    private List<Witness.Commit> checkCommitsOfOtherLocations(Session session, WitnessFiles files) throws SQLException {
-        List<Witness.Commit> commits = files.readCommits(false);
-        List<Witness.Commit> missingCommits = Witness.findMissingCommits(session, commits);
-        commits.removeAll(missingCommits);
-        if (missingCommits.isEmpty() || hasCommitted()) return commits;
+    /** Refuses only this client's start, because a trial run on a copy of the database must not stop the brokers of the original. */
+    private void checkCommitsOfOtherLocations(List<Witness.Commit> missingCommits, WitnessFiles files)
+            throws SQLException {
+        if (missingCommits.isEmpty() || hasCommitted()) return;
         throw createLossRefusal(
                 "it lacks commits that a broker of this machine made under another URL (if that was a disposable copy, delete "
                         + missingCommits.stream().map(files::getFile).toList() + ")");
@@ -197,13 +214,14 @@ final class DataLossDetector implements AutoCloseable {
 
     /** Returns the number of witnesses for which the caller must wait. */
     private int verifyServerStart(Session session, List<Witness.Commit> storedCommits) throws SQLException {
-        ServerStart start = ServerStart.recordWitnesses(session, storedCommits);
+        ServerStart start = ServerStart.recordWitnesses(
+                session, storedCommits, witness.getLastCommit().witnessId());
         if (start == null) return 0;
         long firstSeenNanos = firstSeenNanosByStartTime.computeIfAbsent(start.startedAt(), unused -> System.nanoTime());
         boolean hasAllWitnesses = start.missingWitnessCount() == 0;
         if (!hasAllWitnesses && System.nanoTime() - firstSeenNanos < WITNESS_TIMEOUT.toNanos())
             return start.missingWitnessCount();
-        if (hasAllWitnesses && start.witnessCount() > 0) session.executeQuery(REFUTE_LOSS, row -> {});
+        if (hasAllWitnesses) session.executeQuery(REFUTE_LOSS, row -> {}, start.witnessCount(), hasCommitted());
 
         // The start of a refused server stays unverified, so that a late witness can still refute the verdict.
         List<String> lossReasons = new ArrayList<>();

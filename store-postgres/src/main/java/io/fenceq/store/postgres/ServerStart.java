@@ -24,24 +24,32 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
     private static final String LAST_COMMIT_TIME =
             "coalesce((SELECT max(committed_at) FROM fenceq.witnesses), (SELECT verified_at FROM fenceq.verified_start))";
 
-    /** Once a start is verified, the last commit can follow the lost ones. */
-    private static final String RECORD_LOSS_TIME = """
+    /** Once a start is verified, the last commit can follow the lost ones, unless an earlier verdict has prevented that. */
+    private static final String RECORD_LOSS_TIME =
+            """
             UPDATE fenceq.verified_start SET lost_after = preceding_commit_at
-            WHERE lost_after IS NULL AND started_at = pg_postmaster_start_time()""" + DataLossDetector.COMMIT_LOCALLY;
+            WHERE lost_after IS NULL AND started_at = pg_postmaster_start_time() AND %s""".formatted(DataLossDetector.HAS_NO_LOSS) + DataLossDetector.COMMIT_LOCALLY;
 
-    /** Brokers of 0.4.0 record only the times of their heartbeats. */
+    /** Brokers of 0.4.0 record only the times of their heartbeats, and continue them after a loss. */
     private static final String READ_END_OF_HISTORY = """
             SELECT floor(1000 * extract(epoch FROM coalesce(lost_after,
-              greatest(%s, (SELECT to_timestamp(max(heartbeat_at_micros) / 1e6) FROM fenceq.members)))))
-            FROM fenceq.verified_start""".formatted(LAST_COMMIT_TIME);
+              greatest(%s, (SELECT max(sent_at) FROM fenceq.members, to_timestamp(heartbeat_at_micros / 1e6) sent_at
+                WHERE sent_at < pg_postmaster_start_time() OR %s)))))
+            FROM fenceq.verified_start""".formatted(LAST_COMMIT_TIME, DataLossDetector.HAS_NO_LOSS);
 
     /** Commits locally, because a promoted server may have no standby yet. */
     private static final String LOCK_IF_UNVERIFIED = """
             SELECT pg_postmaster_start_time(), set_config('synchronous_commit', 'local', true)
             FROM fenceq.verified_start WHERE started_at <> pg_postmaster_start_time() FOR UPDATE""";
 
-    private static final String RECORD_WITNESSES =
-            "UPDATE fenceq.witnesses SET verified_start = pg_postmaster_start_time() WHERE id = ANY (?) RETURNING id";
+    /**
+     * The file of a killed client can lack 2 stored commits: one that it was saving, and one in progress. A file that lacks
+     * more is outdated, and does not show that client's last commit.
+     */
+    private static final String RECORD_WITNESSES = """
+            UPDATE fenceq.witnesses w SET verified_start = pg_postmaster_start_time()
+            FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+            WHERE w.id = c.id AND (w.commit_number <= c.commit_number + 2 OR c.id = ?) RETURNING w.id""";
 
     private static final String COUNT_WITNESSES = """
             SELECT count(*), count(*) FILTER (WHERE verified_start IS DISTINCT FROM pg_postmaster_start_time())
@@ -76,14 +84,17 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
     }
 
     /** Records that the database has {@code commits}. Returns null if the server's start is already verified. */
-    static @Nullable ServerStart recordWitnesses(Session session, List<Witness.Commit> commits) throws SQLException {
+    static @Nullable ServerStart recordWitnesses(Session session, List<Witness.Commit> commits, long ownWitnessId)
+            throws SQLException {
         List<OffsetDateTime> startTimes = new ArrayList<>();
         session.executeQuery(LOCK_IF_UNVERIFIED, row -> startTimes.add(row.getObject(1, OffsetDateTime.class)));
         if (startTimes.isEmpty()) return null;
         session.executeQuery(
                 RECORD_WITNESSES,
                 row -> {},
-                commits.stream().mapToLong(Witness.Commit::witnessId).toArray());
+                commits.stream().mapToLong(Witness.Commit::witnessId).toArray(),
+                commits.stream().mapToLong(Witness.Commit::number).toArray(),
+                ownWitnessId);
         List<ServerStart> starts = new ArrayList<>();
         session.executeQuery(
                 COUNT_WITNESSES, row -> starts.add(new ServerStart(startTimes.get(0), row.getInt(1), row.getInt(2))));

@@ -31,6 +31,10 @@ final class Witness {
             SELECT * FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
             WHERE commit_number > coalesce((SELECT commit_number FROM fenceq.witnesses WHERE id = c.id), 0)""";
 
+    private static final String READ_COMMITS_WITHOUT_ROW = """
+            SELECT * FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+            WHERE NOT EXISTS (SELECT FROM fenceq.witnesses WHERE id = c.id)""";
+
     /** {@code number} is 0 for a client without a commit. */
     record Commit(long witnessId, long number) {}
 
@@ -57,9 +61,19 @@ final class Witness {
 
     /** Returns those of {@code commits} that the database lacks. They must have been confirmed before this call. */
     static List<Commit> findMissingCommits(Session session, List<Commit> commits) throws SQLException {
+        return queryMissingCommits(session, READ_MISSING_COMMITS, commits);
+    }
+
+    /** Returns those of {@code commits} of whose witness the database has no commit at all. */
+    static List<Commit> findCommitsWithoutRow(Session session, List<Commit> commits) throws SQLException {
+        return queryMissingCommits(session, READ_COMMITS_WITHOUT_ROW, commits);
+    }
+
+    private static List<Commit> queryMissingCommits(Session session, String query, List<Commit> commits)
+            throws SQLException {
         List<Commit> missingCommits = new ArrayList<>();
         session.executeQuery(
-                READ_MISSING_COMMITS,
+                query,
                 row -> missingCommits.add(new Commit(row.getLong(1), row.getLong(2))),
                 Columns.toParameters(toColumns(commits)));
         return missingCommits;

@@ -337,6 +337,66 @@ class DataLossDetectorTest {
         clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
     }
 
+    /** The state file either lags behind the database, or was backed up at the end of the archived WAL. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesArchiveRecoveryDespiteRestoredStateFile(boolean isAtEndOfSegment) throws Exception {
+        if (isAtEndOfSegment) {
+            stopPrimaryAtEndOfSegment();
+            standby.kill();
+        } else {
+            executeSql(primary, "UPDATE fenceq.witnesses SET commit_number = commit_number + 20");
+            detachSynchronousStandby();
+            store.close();
+        }
+        promoteStandby(standby);
+
+        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
+    }
+
+    @Test
+    void acceptsPrimaryThatRestartedInStandbyMode() throws Exception {
+        restartPrimaryInStandbyMode();
+
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
+    }
+
+    /** A state file can lack the same last commits as an asynchronous standby. */
+    @Test
+    void acceptsPrimaryThatRestartedInStandbyModeWithoutRunningClient() throws Exception {
+        store.close();
+        restartPrimaryInStandbyMode();
+
+        KnownIssue.expectFailure(
+                "was not synchronous", () -> assertDoesNotThrow(() -> connectClient(getUrl(), stateDirectory)));
+    }
+
+    /** A broker of 0.4.0 is such a member. It runs beside the only witness, or after that has stopped. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "1, 60"})
+    void keepsVerdictIfMemberHasNoWitness(int memberCount, int heartbeatDelaySeconds) throws Exception {
+        setSynchronousStandby("first");
+        // A running client would remove these members, which have no connection.
+        store.close();
+        executeSql(primary, """
+                INSERT INTO fenceq.members SELECT id, 1, '', '', false, id, 1e6 * (extract(epoch FROM now()) + %s)
+                FROM generate_series(1, %s) id""".formatted(heartbeatDelaySeconds, memberCount));
+        detachSynchronousStandby();
+        promoteStandby(standby);
+
+        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
+    }
+
+    private void restartPrimaryInStandbyMode() throws Exception {
+        standby.kill();
+        primary.kill();
+        Files.move(
+                standby.getDataDirectory().resolve("standby.signal"),
+                primary.getDataDirectory().resolve("standby.signal"));
+        primary.restart();
+        primary.promote();
+    }
+
     private void detachSynchronousStandby() throws Exception {
         setSynchronousStandby("first");
         standby.changeSetting("restore_command", "false");
@@ -407,7 +467,7 @@ class DataLossDetectorTest {
         clients.assertRefused(url, null, expectedReason);
     }
 
-    private static void executeSql(LocalPostgres server, String sql) throws SQLException {
+    static void executeSql(LocalPostgres server, String sql) throws SQLException {
         try (Connection connection = server.openConnection("postgres");
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);

@@ -1,5 +1,6 @@
 package io.fenceq.store.postgres;
 
+import static io.fenceq.store.postgres.DataLossDetectorTest.executeSql;
 import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
 import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
@@ -14,6 +15,7 @@ import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,6 +189,65 @@ class WitnessTest {
         clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
 
         assertEquals(exportMillis, readEndOfHistoryMillis());
+    }
+
+    /** A broker of 0.4.0 ignores the verdict. */
+    @Test
+    void exportsNoHeartbeatTimeAfterLoss() throws Exception {
+        copyFiles();
+        store.write(createCommit(1, "lost"));
+        store.close();
+        replaceServerWithCopy();
+        long expectedMillis = readEndOfHistoryMillis();
+        clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
+
+        executeSql(
+                copy,
+                "INSERT INTO fenceq.members VALUES ('old', 1, '', '', false, 1, 1e6 * extract(epoch FROM now()))");
+
+        assertEquals(expectedMillis, readEndOfHistoryMillis());
+    }
+
+    @Test
+    void exportsTimeOfLastCommitInReloadedDump() throws Exception {
+        executeSql(server, "CREATE TABLE dumped_witnesses AS TABLE fenceq.witnesses");
+        long expectedMillis = readEndOfHistoryMillis();
+        store.write(createCommit(1, "lost"));
+        store.close();
+        executeSql(server, """
+                ALTER TABLE fenceq.cluster RENAME TO dumped; CREATE TABLE fenceq.cluster AS TABLE fenceq.dumped;
+                DELETE FROM fenceq.witnesses; INSERT INTO fenceq.witnesses TABLE dumped_witnesses""");
+
+        clients.assertRefused(url, stateDirectory, "a copy of another database");
+
+        assertEquals(expectedMillis, readEndOfHistoryMillis());
+    }
+
+    @Test
+    void recordsLossOfEarlierCopyUnderAnotherUrl() throws Exception {
+        copyFiles();
+        store.write(createCommit(1, "lost"));
+        store.close();
+        replaceServerWithCopy();
+
+        clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits");
+        clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits that a broker has seen");
+    }
+
+    /** The file and the database are the same as after a trial run on a copy. */
+    @Test
+    void recordsLossOfUnlistedWitnessUnderAnotherUrl(@TempDir Path laterStateDirectory) throws Exception {
+        store.close();
+        copyFiles();
+        try (BlockingStore laterClient = clients.connectClient(url, laterStateDirectory)) {
+            assertTakesOverAndCommits(laterClient, 1);
+        }
+        replaceServerWithCopy();
+
+        clients.assertRefused(copy.getUrl("postgres"), laterStateDirectory, "under another URL");
+        KnownIssue.expectFailure(
+                "the database was accepted",
+                () -> clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits"));
     }
 
     @Test

@@ -1,5 +1,5 @@
 import assert from "node:assert";
-import { findUnblockedPositions, isSendable, selectCalls } from "./enqueue-batches.js";
+import { findOvertakingCalls, findUnblockedPositions, isSendable, selectCalls } from "./enqueue-batches.js";
 import { createCallError, OrderingKeySuspendedError, type FenceqError } from "./errors.js";
 import { OrderingGroups } from "./ordering-groups.js";
 import { createProblem } from "./protocol.js";
@@ -80,7 +80,7 @@ export class KeySequencer {
       this.fail(enqueue, refusal);
       this.scheduleScan(key);
     } else if (!previous && !this.areAllKeysSuspended && !enqueue.atomicBatch) {
-      this.sendInOrder(key, [enqueue]);
+      this.sendInOrder(key, [enqueue], position);
     } else if (!awaitsPrevious) {
       this.scheduleScan(key);
     }
@@ -160,14 +160,30 @@ export class KeySequencer {
     this.startLookups(key, positions);
     for (const unblocked of findUnblockedPositions(positions, this.groups)) {
       const batch = selectCalls(unblocked);
-      if (isSendable(batch, unblocked)) {
-        this.sendInOrder(key, batch);
-        continue;
-      }
-      for (const call of batch) if (call.state === "WAITING") this.fail(call, UNRESOLVED_PREDECESSOR);
-      this.scheduleScan(key);
+      if (isSendable(batch, unblocked)) this.sendInOrder(key, batch, unblocked[0]);
+      else this.resolveUnsendableBatch(key, batch, unblocked);
     }
     this.scheduleDeadlineScan(key, positions);
+  }
+
+  /** A confirmed task has no position, so only a lookup tells its repeat from a new task that overtakes a failed one. */
+  private resolveUnsendableBatch(key: string, batch: PendingEnqueue[], positions: TaskPosition[]): void {
+    const calls = findOvertakingCalls(batch, positions);
+    for (const call of calls) {
+      if (call.isLookupStarted) continue;
+      call.isLookupStarted = true;
+      this.sendLookup(this.getPosition(call), digestContent(call.task), call.deadlineMillis, (response) => {
+        call.lookupResponse = response;
+        this.scheduleScan(key);
+      });
+    }
+    if (calls.some((call) => !call.lookupResponse)) return;
+    const hasNewTask = calls.some(({ lookupResponse }) => lookupResponse?.problem && !lookupResponse.problem.retryable);
+    for (const call of batch) {
+      if (hasNewTask) this.reject(call, positions[0].describeSuspension(), positions[0]);
+      else if (call.state === "WAITING") this.fail(call, UNRESOLVED_PREDECESSOR);
+    }
+    this.scheduleScan(key);
   }
 
   /** A call behind a marker that needs a lookup waits if `mayAwaitLookup`, and fails otherwise. */
@@ -216,7 +232,7 @@ export class KeySequencer {
   ): void {
     let mayBeSuspended = false;
     for (const marker of earlierMarkers) {
-      const { queue, orderingKey, taskKey, requiresResume } = marker;
+      const { queue, requiresResume } = marker;
       const relation = this.groups.compareQueues(entry.task.queue, queue);
       if (relation === "SAME_GROUP") {
         const isOutdated = marker.checkedCallIndex < entry.callIndex && nowMillis < entry.deadlineMillis;
@@ -224,9 +240,7 @@ export class KeySequencer {
           this.lookUpTask(marker, entry.deadlineMillis);
           return;
         }
-        const cause = `the enqueue of taskKey '${taskKey}' to queue '${queue}' failed`;
-        const remedy = `${requiresResume ? "" : "enqueue that task again or "}call resumeOrderingKey`;
-        this.reject(entry, `orderingKey '${orderingKey}' is suspended because ${cause}; ${remedy}`, marker);
+        this.reject(entry, marker.describeSuspension(), marker);
         return;
       }
       mayBeSuspended ||= relation !== "OTHER_GROUP";
@@ -243,7 +257,22 @@ export class KeySequencer {
     if (marker.isLookupPending) return;
     marker.isLookupPending = true;
     const callIndex = this.lastCallIndex;
-    const { queue, taskKey, orderingKey, contentDigest } = marker;
+    const { orderingKey, contentDigest } = marker;
+    this.sendLookup(marker, contentDigest, deadlineMillis, (response) => {
+      marker.isLookupPending = false;
+      marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
+      const isUnchanged = marker.isMarker() && marker.contentDigest === contentDigest && !marker.requiresResume;
+      if (response.getTask && isUnchanged) this.recordCommittedTask(marker);
+      this.scheduleScan(orderingKey);
+    });
+  }
+
+  private sendLookup(
+    { queue, taskKey, orderingKey }: TaskPosition,
+    contentDigest: string | undefined,
+    deadlineMillis: number,
+    callback: CallCallback,
+  ): void {
     this.caller.call(
       {
         operation: "getTask",
@@ -251,13 +280,7 @@ export class KeySequencer {
         byteCount: Buffer.byteLength(queue + taskKey + orderingKey) + 64,
         deadlineMillis: Math.min(deadlineMillis, getTimeMillis() + LOOKUP_TIMEOUT_MILLIS),
       },
-      (response) => {
-        marker.isLookupPending = false;
-        marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
-        const isUnchanged = marker.isMarker() && marker.contentDigest === contentDigest && !marker.requiresResume;
-        if (response.getTask && isUnchanged) this.recordCommittedTask(marker);
-        this.scheduleScan(orderingKey);
-      },
+      callback,
     );
   }
 
@@ -291,18 +314,18 @@ export class KeySequencer {
       else enqueue.succeed(getResult(response, 0));
     };
     if (refusal) callback({ id: 0, problem: refusal }, false);
-    else this.sendBatch([enqueue], callback);
+    else this.sendBatch([enqueue], undefined, callback);
   }
 
-  private sendInOrder(key: string, batch: PendingEnqueue[]): void {
+  private sendInOrder(key: string, batch: PendingEnqueue[], firstPosition: TaskPosition): void {
     for (const call of batch) this.getPosition(call).isSent = true;
-    this.sendBatch(batch, (response, mayBeApplied) => {
+    this.sendBatch(batch, firstPosition, (response, mayBeApplied) => {
       if (response.problem) this.failBatch(key, batch, response.problem, mayBeApplied);
       else this.confirmBatch(key, batch, response);
     });
   }
 
-  private sendBatch(batch: PendingEnqueue[], callback: CallCallback): void {
+  private sendBatch(batch: PendingEnqueue[], position: TaskPosition | undefined, callback: CallCallback): void {
     let deadlineMillis = Infinity;
     let byteCount = 0;
     for (const entry of batch) {
@@ -315,7 +338,6 @@ export class KeySequencer {
       batch.length === 1
         ? { id: 0, enqueueTask: batch[0].task }
         : { id: 0, enqueueTasks: { tasks: batch.map((entry) => entry.task) } };
-    const position = batch[0].task.orderingKey === undefined ? undefined : this.getPosition(batch[0]);
     this.caller.call({ operation, request, byteCount, deadlineMillis, position }, callback);
   }
 

@@ -76,7 +76,9 @@ export class Producer {
       const { request, byteCount } = convertArguments(() => copyRequest(operation, fields));
       const queueChange = request.createQueue ?? request.updateQueue ?? request.deleteQueue;
       const change = queueChange ?? request.updateOrderingKey ?? request.setRateLimit ?? request.deleteRateLimit;
-      if (change) change.requestId ||= randomUUID();
+      const shortening = request.extendLease?.allowShortening ? request.extendLease : undefined;
+      const identified = change ?? request.leaseTasks ?? shortening;
+      if (identified) identified.requestId ||= randomUUID();
       const refusal = this.reserveBuffer(byteCount);
       const callback: CallCallback = (response, mayBeApplied) => {
         const queue = response.createQueue ?? response.getQueue;

@@ -1,5 +1,5 @@
 import type { FenceqError } from "./errors.js";
-import type { CallOrder, EnqueueTaskRequest, EnqueueTaskResponse, Problem } from "./protocol.js";
+import type { CallOrder, EnqueueTaskRequest, EnqueueTaskResponse, Problem, Response } from "./protocol.js";
 import { getTimeMillis } from "./time.js";
 
 /** No restore or recovery is faster, so a younger enqueue needs no CallOrder. */
@@ -13,6 +13,9 @@ export class PendingEnqueue {
   /** The index among all keyed enqueues of the client, in call order. */
   callIndex = 0;
   hasDeadlineTimer = false;
+  isLookupStarted = false;
+  /** The result of looking the task up, because it precedes an earlier position in its `atomicBatch`. */
+  lookupResponse?: Response;
   /** The tasks, this one included, that are sent together or not at all. They share this list. */
   atomicBatch?: PendingEnqueue[];
 
@@ -78,6 +81,12 @@ export class TaskPosition {
   findRefusal(): Problem | undefined {
     if (!this.requiresResume) return undefined;
     return { code: "UNAVAILABLE", retryable: false, precedesDataLoss: true, detail: "the cluster has been restored" };
+  }
+
+  describeSuspension(): string {
+    const cause = `the enqueue of taskKey '${this.taskKey}' to queue '${this.queue}' failed`;
+    const remedy = `${this.requiresResume ? "" : "enqueue that task again or "}call resumeOrderingKey`;
+    return `orderingKey '${this.orderingKey}' is suspended because ${cause}; ${remedy}`;
   }
 
   getCallOrder(nowMillis: number): CallOrder | undefined {

@@ -16,6 +16,19 @@ function createProducer(context) {
   return { brokers, enqueueTask: (taskKey) => producer.enqueueTask("q", { taskKey, payload: "" }) };
 }
 
+function createBatchProducer(context) {
+  const brokers = new ScriptedBrokers(createManualClock(context));
+  const producer = new Producer({ ...SETTINGS, callTimeoutMillis: 200 }, brokers.openLink);
+  const enqueueBatch = (...taskKeys) =>
+    Promise.allSettled(
+      producer.enqueueTasks(
+        "q",
+        taskKeys.map((taskKey) => ({ taskKey, orderingKey: "7", payload: "" })),
+      ),
+    );
+  return { brokers, enqueueBatch };
+}
+
 async function startWorker(context) {
   const brokers = new ScriptedBrokers(createManualClock(context));
   const listener = { onConnected() {}, onTerminated: context.mock.fn() };
@@ -164,16 +177,50 @@ test("a shutdown releases the tasks whose handlers wait for a blocked event loop
   assert.deepEqual([handler.mock.callCount(), stream.requests.filter((request) => request.releaseTask).length], [1, 2]);
 });
 
-test("failed batches that share a task can be repeated in their original order", async (context) => {
-  const brokers = new ScriptedBrokers(createManualClock(context));
-  const producer = new Producer({ ...SETTINGS, callTimeoutMillis: 200 }, brokers.openLink);
-  const enqueueBatch = (...taskKeys) =>
-    Promise.allSettled(
-      producer.enqueueTasks(
-        "q",
-        taskKeys.map((taskKey) => ({ taskKey, orderingKey: "7", payload: "" })),
-      ),
+for (const isCommitted of [true, false]) {
+  test(`a batch has a task before a failed one, with isCommitted=${isCommitted}`, async (context) => {
+    const { brokers, enqueueBatch } = createBatchProducer(context);
+    void enqueueBatch("fee");
+    const stream = await brokers.advanceTime(1_000);
+
+    const results = enqueueBatch("charge", "fee");
+    await brokers.advanceTime();
+    assert.equal(stream.requests.at(-1).getTask?.taskKey, "charge");
+    stream.respond(
+      stream.requests.at(-1),
+      isCommitted ? { getTask: {} } : { problem: createProblem("TASK_NOT_FOUND", "scripted") },
     );
+    await brokers.advanceTime();
+    const request = stream.requests.at(-1);
+    assert.equal(
+      request.enqueueTasks?.tasks.map((task) => task.taskKey).join(),
+      isCommitted ? "charge,fee" : undefined,
+    );
+    if (isCommitted) stream.respond(request, { enqueueTasks: { results: [{ task: {} }, { task: {} }] } });
+    for (const { reason } of await results)
+      assert.equal(reason?.name, isCommitted ? undefined : "OrderingKeySuspendedError");
+  });
+}
+
+for (const [operation, fields] of [
+  ["leaseTasks", { queues: ["q"] }],
+  ["extendLease", { receipt: "r1", allowShortening: true }],
+]) {
+  test(`${operation} is retried with its requestId`, async (context) => {
+    const brokers = new ScriptedBrokers(createManualClock(context));
+    void new Producer(SETTINGS, brokers.openLink).call(operation, fields);
+    const stream = await brokers.advanceTime(100);
+    stream.respond(stream.requests[0], { problem: createProblem("OUTCOME_UNKNOWN", "scripted") });
+    await brokers.advanceTime(500);
+
+    const [firstId, secondId] = stream.requests.map((request) => request[operation].requestId);
+    assert.ok(firstId);
+    assert.equal(secondId, firstId);
+  });
+}
+
+test("failed batches that share a task can be repeated in their original order", async (context) => {
+  const { brokers, enqueueBatch } = createBatchProducer(context);
   const failures = [enqueueBatch("charge"), enqueueBatch("charge", "refund")];
   const stream = await brokers.advanceTime(1_000);
   await Promise.all(failures);

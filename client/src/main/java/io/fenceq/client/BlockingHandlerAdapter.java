@@ -11,18 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link TaskHandler} on a thread pool, and interrupts it when its task is cancelled. */
 final class BlockingHandlerAdapter implements AsyncTaskHandler {
-    private static final ThreadLocal<Boolean> IS_IN_HANDLER = ThreadLocal.withInitial(() -> false);
+    private static final ThreadLocal<FenceqClient> CURRENT_CLIENT = new ThreadLocal<>();
 
+    private final FenceqClient client;
     private final TaskHandler handler;
     private final Executor executor;
 
-    BlockingHandlerAdapter(TaskHandler handler, Executor executor) {
+    BlockingHandlerAdapter(FenceqClient client, TaskHandler handler, Executor executor) {
+        this.client = client;
         this.handler = handler;
         this.executor = executor;
     }
 
-    static boolean isInHandler() {
-        return IS_IN_HANDLER.get();
+    static boolean isInHandler(FenceqClient client) {
+        return client.equals(CURRENT_CLIENT.get());
     }
 
     @Override
@@ -51,14 +53,14 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
     }
 
     private @Nullable Throwable callHandler(Task task) {
-        IS_IN_HANDLER.set(true);
+        CURRENT_CLIENT.set(client);
         try {
             handler.handleTask(task);
             return null;
         } catch (Throwable cause) {
             return cause;
         } finally {
-            IS_IN_HANDLER.set(false);
+            CURRENT_CLIENT.remove();
         }
     }
 }

@@ -1,12 +1,17 @@
 package io.fenceq.client;
 
+import static java.util.function.Predicate.not;
+
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Selects the calls of one ordering key that may be sent next. */
 final class EnqueueBatches {
@@ -52,16 +57,39 @@ final class EnqueueBatches {
 
     /**
      * Returns false for an atomic {@code batch} of which a part has failed, or whose tasks are not the first of {@code
-     * positions} in their order.
+     * positions} in their order. Known duplicates commit nothing, so their order is irrelevant.
      */
     static boolean isSendable(List<PendingEnqueue> batch, List<TaskPosition> positions) {
         if (batch.get(0).atomicBatch == null) return true;
         if (batch.stream().anyMatch(call -> call.state != PendingEnqueue.State.WAITING)) return false;
-        List<PendingEnqueue.TaskId> taskIds =
-                batch.stream().map(PendingEnqueue::getTaskId).distinct().toList();
+        Set<PendingEnqueue.TaskId> duplicateIds = batch.stream()
+                .filter(PendingEnqueue::isKnownDuplicate)
+                .map(PendingEnqueue::getTaskId)
+                .collect(Collectors.toSet());
+        List<PendingEnqueue.TaskId> taskIds = batch.stream()
+                .map(PendingEnqueue::getTaskId)
+                .filter(not(duplicateIds::contains))
+                .distinct()
+                .toList();
         return taskIds.equals(positions.stream()
-                .limit(taskIds.size())
                 .map(position -> position.taskId)
+                .filter(not(duplicateIds::contains))
+                .limit(taskIds.size())
                 .toList());
+    }
+
+    /** Returns the calls of {@code batch} that precede one with an earlier position, or none if a part has failed. */
+    static List<PendingEnqueue> findOvertakingCalls(List<PendingEnqueue> batch, List<TaskPosition> positions) {
+        Map<PendingEnqueue.TaskId, Integer> indexesByTask = new HashMap<>();
+        for (TaskPosition position : positions) indexesByTask.put(position.taskId, indexesByTask.size());
+        List<PendingEnqueue> calls = new ArrayList<>();
+        int minIndex = positions.size();
+        for (PendingEnqueue call : Lists.reverse(batch)) {
+            if (call.state != PendingEnqueue.State.WAITING) return List.of();
+            int index = indexesByTask.getOrDefault(call.getTaskId(), positions.size());
+            if (index > minIndex) calls.add(call);
+            else minIndex = index;
+        }
+        return calls;
     }
 }

@@ -168,7 +168,7 @@ public final class FenceqClient implements AutoCloseable {
 
     public Worker startWorker(List<String> queues, WorkerOptions workerOptions, TaskHandler handler) {
         return startAsyncWorker(
-                queues, workerOptions, new BlockingHandlerAdapter(handler, resources.getHandlerExecutor()));
+                queues, workerOptions, new BlockingHandlerAdapter(this, handler, resources.getHandlerExecutor()));
     }
 
     /** Starts a worker that needs no thread of its own. */
@@ -190,7 +190,7 @@ public final class FenceqClient implements AutoCloseable {
         BlockingCalls.checkMayBlock();
         synchronized (this) {
             // The first caller is waiting for this handler.
-            if (isClosed && BlockingHandlerAdapter.isInHandler()) return;
+            if (isClosed && BlockingHandlerAdapter.isInHandler(this)) return;
         }
         // A concurrent caller, such as a shutdown hook, must not return before the first.
         synchronized (closeLock) {

@@ -119,7 +119,7 @@ final class KeySequencer {
                 && position.firstCallIndex == enqueue.callIndex
                 && !areAllKeysSuspended
                 && enqueue.atomicBatch == null) {
-            send(key, List.of(enqueue));
+            send(key, List.of(enqueue), position);
         } else if (needsScan) {
             scheduleScan(key);
         }
@@ -210,16 +210,34 @@ final class KeySequencer {
         startLookups(key, positions);
         for (List<TaskPosition> unblocked : EnqueueBatches.findUnblockedPositions(positions, groups)) {
             List<PendingEnqueue> batch = EnqueueBatches.selectCalls(unblocked);
-            if (EnqueueBatches.isSendable(batch, unblocked)) {
-                send(key, batch);
-                continue;
-            }
-            for (PendingEnqueue call : batch) {
-                if (call.state == PendingEnqueue.State.WAITING) fail(call, UNRESOLVED_PREDECESSOR);
-            }
-            scheduleScan(key);
+            if (EnqueueBatches.isSendable(batch, unblocked)) send(key, batch, unblocked.get(0));
+            else resolveUnsendableBatch(key, batch, unblocked);
         }
         scheduleDeadlineScan(key, positions);
+    }
+
+    /** A confirmed task has no position, so only a lookup tells its repeat from a new task that overtakes a failed one. */
+    private void resolveUnsendableBatch(String key, List<PendingEnqueue> batch, List<TaskPosition> positions) {
+        boolean isLookupPending = false;
+        boolean hasNewTask = false;
+        for (PendingEnqueue call : EnqueueBatches.findOvertakingCalls(batch, positions)) {
+            if (call.lookupResponse == null) isLookupPending = true;
+            else
+                hasNewTask |= !call.isKnownDuplicate()
+                        && !call.lookupResponse.getProblem().getRetryable();
+            if (call.isLookupStarted) continue;
+            call.isLookupStarted = true;
+            sendLookup(call.getTaskId(), digestContent(call), call.deadlineMillis, (response, mayBeApplied) -> {
+                call.lookupResponse = response;
+                scheduleScan(key);
+            });
+        }
+        if (isLookupPending) return;
+        for (PendingEnqueue call : batch) {
+            if (hasNewTask) reject(call, positions.get(0));
+            else if (call.state == PendingEnqueue.State.WAITING) fail(call, UNRESOLVED_PREDECESSOR);
+        }
+        scheduleScan(key);
     }
 
     /** A call behind a marker that needs a lookup waits if {@code mayAwaitLookup}, and fails otherwise. */
@@ -290,21 +308,26 @@ final class KeySequencer {
         long callIndex = lastCallIndex;
         long digest = marker.contentDigest;
         String key = marker.taskId.orderingKey();
+        sendLookup(marker.taskId, digest, deadlineMillis, (response, mayBeApplied) -> {
+            marker.isLookupPending = false;
+            marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
+            boolean isUnchanged = marker.isMarker() && marker.contentDigest == digest && !marker.requiresResume;
+            if (response.hasGetTask() && isUnchanged) recordCommittedTask(marker);
+            scheduleScan(key);
+        });
+    }
+
+    private void sendLookup(
+            PendingEnqueue.TaskId taskId, long digest, long deadlineMillis, RetryingCaller.Callback callback) {
         var query = GetTaskRequest.newBuilder()
-                .setQueue(marker.getQueue())
-                .setTaskKey(marker.taskId.taskKey())
-                .setOrderingKey(key)
+                .setQueue(taskId.queue())
+                .setTaskKey(taskId.taskKey())
+                .setOrderingKey(taskId.orderingKey())
                 .setContentDigest(digest);
         caller.call(
                 Request.newBuilder().setGetTask(query),
                 Math.min(deadlineMillis, environment.getTimeMillis() + LOOKUP_TIMEOUT_MILLIS),
-                (response, mayBeApplied) -> {
-                    marker.isLookupPending = false;
-                    marker.checkedCallIndex = Math.max(marker.checkedCallIndex, callIndex);
-                    boolean isUnchanged = marker.isMarker() && marker.contentDigest == digest && !marker.requiresResume;
-                    if (response.hasGetTask() && isUnchanged) recordCommittedTask(marker);
-                    scheduleScan(key);
-                });
+                callback);
     }
 
     private void recordCommittedTask(TaskPosition marker) {
@@ -333,7 +356,7 @@ final class KeySequencer {
         for (String queue : queues) groups.startLookup(queue, key);
     }
 
-    private void send(String key, List<PendingEnqueue> batch) {
+    private void send(String key, List<PendingEnqueue> batch, TaskPosition firstPosition) {
         Request.Builder request = Request.newBuilder();
         for (PendingEnqueue entry : batch) {
             entry.state = PendingEnqueue.State.SENT;
@@ -347,7 +370,7 @@ final class KeySequencer {
             request.setEnqueueTasks(tasks);
         }
         PendingEnqueue oldestCall = Collections.min(batch, Comparator.comparingLong(call -> call.deadlineMillis));
-        caller.enqueueTasks(request, getPosition(batch.get(0)), oldestCall.deadlineMillis, (response, mayBeApplied) -> {
+        caller.enqueueTasks(request, firstPosition, oldestCall.deadlineMillis, (response, mayBeApplied) -> {
             if (response.hasProblem()) failBatch(batch, oldestCall, response.getProblem(), mayBeApplied);
             else confirmBatch(key, batch, response);
         });

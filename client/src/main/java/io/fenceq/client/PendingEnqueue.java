@@ -2,6 +2,7 @@ package io.fenceq.client;
 
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
+import io.fenceq.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ final class PendingEnqueue {
 
     boolean hasDeadlineTimer;
 
+    boolean isLookupStarted;
+
+    /** The result of looking the task up, because it precedes an earlier position in its {@link #atomicBatch}. */
+    @Nullable
+    Response lookupResponse;
+
     /** The tasks, this one included, that are sent together or not at all. They share this list. */
     @Nullable
     List<PendingEnqueue> atomicBatch;
@@ -43,6 +50,10 @@ final class PendingEnqueue {
 
     String getQueue() {
         return task.getQueue();
+    }
+
+    boolean isKnownDuplicate() {
+        return lookupResponse != null && lookupResponse.hasGetTask();
     }
 
     boolean hasSamePayload(PendingEnqueue other) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,10 +97,7 @@ public final class Producer {
         };
         Problem refusal = reserveBuffer(requestBytes);
         if (refusal == null) {
-            caller.call(
-                    Changes.addRequestId(request, environment.getRandom()).toBuilder(),
-                    computeDeadlineMillis(),
-                    callback);
+            caller.call(addRequestId(request), computeDeadlineMillis(), callback);
         } else {
             callback.onResult(Response.newBuilder().setProblem(refusal).build(), false);
         }
@@ -124,6 +122,18 @@ public final class Producer {
     /** Completes when a shutdown has ended. Any thread may call this method. */
     public CompletableFuture<Void> whenTerminated() {
         return termination;
+    }
+
+    /** Returns {@code request} with a request ID, if the broker needs one to recognize its retries. */
+    private Request.Builder addRequestId(Request request) {
+        RandomGenerator random = environment.getRandom();
+        Request.Builder builder = Changes.addRequestId(request, random).toBuilder();
+        if (request.hasLeaseTasks() && request.getLeaseTasks().getRequestId().isEmpty())
+            builder.getLeaseTasksBuilder().setRequestId(Changes.createRequestId(random));
+        if (request.getExtendLease().getAllowShortening()
+                && request.getExtendLease().getRequestId().isEmpty())
+            builder.getExtendLeaseBuilder().setRequestId(Changes.createRequestId(random));
+        return builder;
     }
 
     private void handleClusterChange() {

@@ -112,6 +112,27 @@ class FenceqClientTest {
     }
 
     @Test
+    void concurrentCloseInAHandlerOfAnotherClientWaitsForPendingCalls() throws Exception {
+        try (var broker = new LoopbackBroker();
+                var workerClient = FenceqClient.connect(broker.getAddress())) {
+            var isDoneAfterClose = new CompletableFuture<Boolean>();
+            workerClient.startWorker("q", WorkerOptions.getDefaults(), task -> {
+                var client = FenceqClient.connect(
+                        ClientOptions.of(List.of(createStoppedAddress())).withCallTimeout(Duration.ofSeconds(1)));
+                var result = client.enqueueTaskAsync("q", TaskRequest.of("pending", ""));
+                var closingThread = new Thread(client::close);
+                closingThread.start();
+                while (closingThread.isAlive() && closingThread.getState() != Thread.State.WAITING) Thread.sleep(1);
+                client.close();
+                isDoneAfterClose.complete(result.isDone());
+            });
+            workerClient.enqueueTask("q", TaskRequest.of("task", ""));
+
+            assertTrue(isDoneAfterClose.get());
+        }
+    }
+
+    @Test
     void linkReportsBytesBeforeFrameAndWritabilityAfterLargeFrame() throws Exception {
         var events = new LinkedBlockingQueue<String>();
         try (var broker = new LoopbackBroker();

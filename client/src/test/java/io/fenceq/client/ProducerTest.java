@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -697,6 +698,61 @@ class ProducerTest {
         enqueueBatch("k", "fee");
         getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
         assertTrue(getFailureAfterLookup(enqueueBatch("k", "charge").get(0)) instanceof OrderingKeySuspendedException);
+    }
+
+    @Test
+    void sendsBatchThatRepeatsConfirmedTasksBeforeAFailedOne() {
+        enqueueBatch("k", "debit", "credit");
+        getStream().accept(takeEnqueue("debit", "credit"));
+        enqueueBatch("k", "fee");
+        getStream().refuse(takeEnqueue("fee"), ErrorCode.PERMISSION_DENIED);
+
+        enqueueBatch("k", "debit", "credit", "fee");
+        getStream().takeRequests().forEach(getStream()::accept);
+        getStream().refuse(takeEnqueue("debit", "credit", "fee"), ErrorCode.PERMISSION_DENIED);
+        var results = enqueueBatch("k", "debit", "credit", "fee");
+        getStream().takeRequests().forEach(getStream()::accept);
+        getStream().accept(takeEnqueue("debit", "credit", "fee"));
+
+        for (var result : results) assertNotNull(result.getNow(null));
+        enqueue("q", "later", "k");
+        takeEnqueue("later");
+    }
+
+    @Test
+    void rejectsBatchThatPutsANewTaskBeforeAFailedOne() {
+        enqueueBatch("k", "charge");
+        getStream().refuse(takeEnqueue("charge"), ErrorCode.PERMISSION_DENIED);
+
+        var results = enqueueBatch("k", "refund", "charge");
+
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailureAfterLookup(results.get(0)));
+        assertInstanceOf(OrderingKeySuspendedException.class, getFailure(results.get(1)));
+    }
+
+    @Test
+    void retriesPollWithItsRequestId() {
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("q");
+        assertRetryKeepsRequestId(poll, request -> request.getLeaseTasks().getRequestId());
+    }
+
+    @Test
+    void retriesShorteningOfLeaseWithItsRequestId() {
+        Request.Builder extension = Request.newBuilder();
+        extension.getExtendLeaseBuilder().setReceipt("receipt").setAllowShortening(true);
+        assertRetryKeepsRequestId(extension, request -> request.getExtendLease().getRequestId());
+    }
+
+    private void assertRetryKeepsRequestId(Request.Builder request, Function<Request, String> getRequestId) {
+        producer.call(request.build(), new CompletableFuture<>());
+        Request firstTry = getStream().takeRequest();
+        getStream().refuse(firstTry, ErrorCode.OUTCOME_UNKNOWN);
+        environment.advance(500);
+
+        assertFalse(getRequestId.apply(firstTry).isEmpty());
+        assertEquals(
+                getRequestId.apply(firstTry), getRequestId.apply(getStream().takeRequest()));
     }
 
     @Test

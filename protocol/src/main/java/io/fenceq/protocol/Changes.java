@@ -30,10 +30,14 @@ public final class Changes {
         };
     }
 
+    public static String createRequestId(RandomGenerator random) {
+        return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+
     /** Returns {@code request} with a random request ID if it is a change that has none, and otherwise unchanged. */
     public static Request addRequestId(Request request, RandomGenerator random) {
         if (!isChange(request) || !getRequestId(request).isEmpty()) return request;
-        String requestId = new UUID(random.nextLong(), random.nextLong()).toString();
+        String requestId = createRequestId(random);
         Request.Builder builder = request.toBuilder();
         switch (request.getOperationCase()) {
             case CREATE_QUEUE -> builder.getCreateQueueBuilder().setRequestId(requestId);

@@ -24,4 +24,21 @@ class RecreatedGroupTest {
             broker.restart();
         }
     }
+
+    @Test
+    void taskIdsExceedThoseThatThePartitionLostBeforeItsDeletion() {
+        broker.call("create_queue {queue: 'in-catalog-shard' ordering_group: 'other'}");
+        broker.createQueue("payouts", "");
+        var snapshot = broker.takeSnapshot();
+        for (int index = 0; index <= 30; index++) broker.enqueueTasks("payouts", "account-7", "lost-" + index);
+        long lostTaskId = broker.getTask("payouts", "lost-30").getTaskId();
+
+        broker.restoreShards(snapshot, shard -> shard == 1);
+        broker.call("delete_queue {queue: 'payouts'}");
+        broker.createQueue("payouts", "");
+        broker.enqueueTasks("payouts", "account-7", "new");
+
+        long newTaskId = broker.leaseTask("new").getTaskId();
+        assertTrue(newTaskId > lostTaskId, newTaskId + " follows " + lostTaskId);
+    }
 }

@@ -4,6 +4,7 @@ import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Router;
@@ -197,7 +198,7 @@ public final class QueueDirectory {
                         .setQueue(queue)
                         .setIsEmpty(isEmpty)
                         .setMaxTaskId(partitions.stream()
-                                .mapToLong(partition -> partition.getPartition().getReadWatermark())
+                                .mapToLong(partition -> getMaxTaskId(partition.getPartition()))
                                 .max()
                                 .orElseThrow());
                 callCatalog(call, queue.getName(), ShardRequest.newBuilder().setFinishDeletion(deletion), onChange);
@@ -319,6 +320,11 @@ public final class QueueDirectory {
                 queue,
                 context.layout.getShardCount(),
                 context.getWallMillis() - Call.TIMEOUT_NANOS / Context.MILLISECOND);
+    }
+
+    /** Commits that the shard has lost may have used any task ID of an earlier epoch. */
+    private static long getMaxTaskId(Partition partition) {
+        return Math.max(partition.getReadWatermark(), partition.getEpoch() * BrokerOptions.MAX_ID_BLOCK_SIZE - 1);
     }
 
     private static boolean isEmpty(TaskCounts counts) {

@@ -7,7 +7,9 @@
 **Cause.** The command selects the key's first task in each run, and did not name it.
 
 **Fix.** After an unknown outcome it names the task, and both it and the manual direct the repeat to `task cancel`. With `--yes`, it refuses if the key's history has a cancellation of the last 15 minutes; otherwise its question names the task.
+A second tester (a model) showed that a shorter retention removes that entry. So it also refuses if the named queue or the first task's has one.
+A short retention of a third queue of the group can still hide the entry.
 
-**Cost.** A script that cancels several tasks of one key must name them.
+**Cost.** A script that cancels several tasks of one key, or any in a queue with a short retention, must name them.
 
 **Test.** `IncompleteCommandTest.cancelsNoSuccessorIfAKeysCancellationIsRepeated`.

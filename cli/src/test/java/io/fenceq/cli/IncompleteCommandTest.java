@@ -75,8 +75,10 @@ class IncompleteCommandTest {
         var key = OrderingKey.newBuilder()
                 .setCurrentTask(TaskStatus.newBuilder().setQueue("q").setTaskKey("payout-1"));
         var history = ListKeyHistoryResponse.newBuilder();
+        var queue = Queue.newBuilder();
         Function<Request, Response.Builder> broker = request -> {
             if (request.hasGetOrderingKey()) return Response.newBuilder().setGetOrderingKey(key);
+            if (request.hasGetQueue()) return Response.newBuilder().setGetQueue(queue);
             if (request.hasListKeyHistory()) return Response.newBuilder().setListKeyHistory(history);
             history.addEntriesBuilder()
                     .setTaskKey(request.getRepairTask().getTaskKey())
@@ -85,6 +87,12 @@ class IncompleteCommandTest {
             return Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, "").toBuilder();
         };
 
+        queue.getSettingsBuilder().setTaskKeyRetentionMillis(10_000);
+        assertEquals(4, runCommand(broker, "key cancel q account --successors release --yes"));
+        assertEquals(0, history.getEntriesCount());
+        errors.getBuffer().setLength(0);
+
+        queue.getSettingsBuilder().setTaskKeyRetentionMillis(900_000);
         assertEquals(7, runCommand(broker, "key cancel q account --successors release --yes"));
         assertTrue(errors.toString().contains("taskKey=payout-1 of queue=q"), errors.toString());
         assertEquals(4, runCommand(broker, "key cancel q account --successors release --yes"));

@@ -3,7 +3,9 @@ package io.fenceq.cli.api;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
+import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
+import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.KeyHistoryEntry;
 import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.OrderingKey;
@@ -15,6 +17,7 @@ import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -118,6 +121,8 @@ public final class KeyCommand {
         @Override
         boolean checkSelection(TaskStatus task) {
             if (!options.confirmation.isGiven || options.isDryRun) return true;
+            if (!Stream.of(queue, task.getQueue()).distinct().allMatch(name -> checkRetention(name, task)))
+                return false;
             var query = ListKeyHistoryRequest.newBuilder()
                     .setQueue(queue)
                     .setOrderingKey(orderingKey)
@@ -128,14 +133,33 @@ public final class KeyCommand {
                         .getListKeyHistory();
                 for (KeyHistoryEntry entry : page.getEntriesList()) {
                     if (entry.getState() != TaskState.CANCELLED) continue;
-                    printNote(Failures.ERROR_PREFIX + "taskKey=" + entry.getTaskKey()
-                            + " has already been cancelled. To cancel taskKey=" + task.getTaskKey() + " of queue="
-                            + task.getQueue() + " too, use `task cancel`.");
+                    printRefusal("taskKey=" + entry.getTaskKey() + " has already been cancelled", task);
                     return false;
                 }
                 query.setPageToken(page.getNextPageToken());
             } while (!query.getPageToken().isEmpty());
             return true;
+        }
+
+        /** The key's history ends with the retention, so it may not show an earlier run of the command. */
+        private boolean checkRetention(String queueName, TaskStatus task) {
+            long retentionMillis = sendRequest(Request.newBuilder()
+                            .setGetQueue(GetQueueRequest.newBuilder().setQueue(queueName)))
+                    .getGetQueue()
+                    .getSettings()
+                    .getTaskKeyRetentionMillis();
+            if (retentionMillis == QueueDefaults.RETAIN_FOREVER || retentionMillis >= REPEAT_WINDOW.toMillis())
+                return true;
+            printRefusal(
+                    "queue=" + queueName + " has taskKeyRetentionMillis=" + retentionMillis
+                            + ", which is too short to detect a repeat of this command",
+                    task);
+            return false;
+        }
+
+        private void printRefusal(String reason, TaskStatus task) {
+            printNote(Failures.ERROR_PREFIX + reason + ". To cancel taskKey=" + task.getTaskKey() + " of queue="
+                    + task.getQueue() + ", use `task cancel`.");
         }
 
         @Override

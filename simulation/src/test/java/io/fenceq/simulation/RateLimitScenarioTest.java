@@ -138,9 +138,7 @@ class RateLimitScenarioTest {
     @Test
     void queuesShareOneLimitAcrossTakeoverAndKeepTheirOwn() {
         scenario = new Scenario(3, 4);
-        Request.Builder limit = Request.newBuilder();
-        limit.getSetRateLimitBuilder().setRateLimit("bank").setMaxDispatchPerSecond(20);
-        callSuccessfully(limit);
+        setBankRate(20);
         for (int index = 0; index < 8; index++) createBankQueue("wires" + index, 1, 0);
         createBankQueue("limited", 4, 0.5);
         createBankQueue("unserved", 4, 0);
@@ -157,6 +155,61 @@ class RateLimitScenarioTest {
         for (int index = 0; index < 8; index++) assertTrue(queues.count("wires" + index) >= 10, queues::toString);
     }
 
+    @ParameterizedTest(name = "rate={0}, partitionCount={1}")
+    @CsvSource({"1, 1", "20, 1", "1, 8"})
+    void usesTheWholeRateBeyondTheLimitOnPartitions(double rate, int partitionCount) {
+        startOwnerBeyondPartitionLimit(partitionCount);
+        setQueueRate(rate);
+        enqueueTasks(300, 300);
+        startWorker(scenario.getOwner());
+        scenario.scheduler.runFor(10 * SECOND);
+
+        assertLimitHeld(rate);
+        assertTrue(startNanos.size() >= 10 * rate, startNanos.size() + " leases");
+    }
+
+    /** The lease of queue "pinned" keeps its partition in memory. */
+    @Test
+    void evictedQueuesGetTheirTurnsAtASharedLimit() {
+        startOwnerBeyondPartitionLimit(1);
+        setBankRate(2);
+        for (int index = 0; index < 12; index++) createBankQueue("wires" + index, 1, 0);
+        createBankQueue("pinned", 1, 0);
+        leaseTaskForAnHour("pinned");
+        startWorker(scenario.getOwner(), "pinned");
+        for (int index = 0; index < 12; index++) startWorker(scenario.getOwner(), "wires" + index);
+        scenario.scheduler.runFor(26 * SECOND);
+
+        assertLimitHeld(2);
+        Multiset<String> queues = handledTasks.stream().map(Task::queue).collect(toImmutableMultiset());
+        for (int index = 0; index < 12; index++) assertTrue(queues.count("wires" + index) >= 2, queues::toString);
+    }
+
+    /** The limit is 25 partitions, and one with a lease cannot be evicted. */
+    private void startOwnerBeyondPartitionLimit(int shardCount) {
+        scenario = new Scenario(1, shardCount, 1, /* limitFactor= */ 0.05);
+        for (int index = 0; index < 28; index++) {
+            String queue = "leased" + index;
+            Request.Builder creation = Request.newBuilder();
+            creation.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue);
+            callSuccessfully(creation);
+            enqueueToQueue(queue, 1);
+            leaseTaskForAnHour(queue);
+        }
+    }
+
+    private void leaseTaskForAnHour(String queue) {
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues(queue).setLeaseMillis(3_600_000);
+        assertEquals(1, scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasksCount());
+    }
+
+    private void setBankRate(double rate) {
+        Request.Builder request = Request.newBuilder();
+        request.getSetRateLimitBuilder().setRateLimit("bank").setMaxDispatchPerSecond(rate);
+        callSuccessfully(request);
+    }
+
     private void createBankQueue(String queue, int partitionCount, double ownRate) {
         Request.Builder request = Request.newBuilder();
         request.getCreateQueueBuilder()
@@ -167,7 +220,11 @@ class RateLimitScenarioTest {
                 .setRateLimit("bank")
                 .setMaxDispatchPerSecond(ownRate);
         callSuccessfully(request);
-        for (int index = 0; index < 100; index++) {
+        enqueueToQueue(queue, 100);
+    }
+
+    private void enqueueToQueue(String queue, int taskCount) {
+        for (int index = 0; index < taskCount; index++) {
             Request.Builder enqueue = Scenario.createEnqueue("account" + index, queue + "-" + index);
             enqueue.getEnqueueTaskBuilder().setQueue(queue);
             callSuccessfully(enqueue);

@@ -278,7 +278,9 @@ final class Dispatcher {
             partition.readyTasks.notifyListener();
             dispatchTasks();
         };
-        return scheduler.admitHandOut(partition.getQueueId(), partition.getShardId(), dispatchAction)
+        // A lease is admitted once. During a second admission, another queue would take its shared permit.
+        return (partition.readyTasks.hasRequestedPermit()
+                        || scheduler.admitHandOut(partition.getQueueId(), partition.getShardId(), dispatchAction))
                 && partition.readyTasks.leaseTask(new ScheduledGrant(pull, scheduler, context.getNanos()));
     }
 

@@ -104,7 +104,11 @@ final class SelectorIndex {
 
     boolean isInDemand(QueuePartition partition) {
         Entry entry = entriesByPartition.get(partition);
-        return entry != null && entry.selectors.stream().anyMatch(selector -> selector.needsPartition(partition));
+        if (entry != null && entry.selectors.stream().anyMatch(selector -> selector.needsPartition(partition)))
+            return true;
+        return partition.hasRateLimit()
+                && !getSelectors(partition).isEmpty()
+                && partition.readyTasks.tryRetainForPermit();
     }
 
     Selector getOrCreateSelector(String text) {

@@ -5,6 +5,7 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import io.fenceq.core.common.Timers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class PartitionLimiter {
     private int pendingCount;
     private long progressNanos;
     private boolean isClosed;
+    private boolean hasAcquiredPermit;
+    private boolean hasRequestedPermit;
 
     PartitionLimiter(PermitPools allPools, List<PermitPool> pools, Runnable onAvailable) {
         this.allPools = allPools;
@@ -54,6 +57,7 @@ public final class PartitionLimiter {
         for (PermitPool pool : getRemainingPools()) {
             if (!pool.hasPermit()) {
                 pool.requestPermits(this, demandCount);
+                hasRequestedPermit = true;
                 // Ends early enough for a lease to finish its reads.
                 if (!reservedGrants.isEmpty())
                     reservationTimer.scheduleBy(reservedGrants.get(0).getDeadlineNanos() - STALL_NANOS);
@@ -65,13 +69,37 @@ public final class PartitionLimiter {
         reservedGrants.clear();
         reservationTimer.cancel();
         turn = allPools.allocateTurn();
+        hasAcquiredPermit = true;
+        hasRequestedPermit = false;
+        cancelRetention();
         if (pendingCount++ == 0) progressNanos = allPools.context.getNanos();
         return permit;
+    }
+
+    /**
+     * Returns whether the partition may stay in memory until its next permit, and so keep its {@link #turn}. Half of the
+     * capacity is for those that have had no permit since they were loaded, so that they rotate if it does not suffice.
+     */
+    public boolean tryRetainPartition() {
+        Set<PartitionLimiter> retained = allPools.retainedLimiters;
+        int maxCount = Math.max(2, allPools.context.options.getMaxPartitions() / 4);
+        if (retained.size() < (hasAcquiredPermit ? maxCount / 2 : maxCount)) retained.add(this);
+        return retained.contains(this);
+    }
+
+    /** Returns whether the latest {@link #tryAcquirePermit} returned null. */
+    public boolean hasRequestedPermit() {
+        return hasRequestedPermit;
+    }
+
+    private void cancelRetention() {
+        allPools.retainedLimiters.remove(this);
     }
 
     /** Invalidates the permits whose leases have not started. */
     public void close() {
         isClosed = true;
+        cancelRetention();
         cancelReservation();
         pools.forEach(pool -> pool.cancelSuspension(this));
         pools.forEach(allPools::releasePool);

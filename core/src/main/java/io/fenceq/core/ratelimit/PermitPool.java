@@ -34,6 +34,7 @@ final class PermitPool {
     private static final int MAX_WAKE_UPS_PER_MILLISECOND = 64;
 
     final LimitReference limit;
+    final Timers.Timer removalTimer;
     int limiterCount;
 
     private final Context context;
@@ -58,13 +59,14 @@ final class PermitPool {
     private int outdatedCount;
     private boolean isHolder;
 
-    PermitPool(Context context, PermitSource source, LimitReference limit, int bucketShard) {
+    PermitPool(Context context, PermitSource source, LimitReference limit, int bucketShard, Runnable removePool) {
         this.context = context;
         this.source = source;
         this.limit = limit;
         this.bucketShard = bucketShard;
         holderId = context.createRandomId();
         timer = context.timers.create(this::advance);
+        removalTimer = context.timers.create(removePool);
     }
 
     boolean hasPermit() {
@@ -74,6 +76,11 @@ final class PermitPool {
     /** Returns whether there is a permit, or one may arrive within a round trip. */
     boolean isAvailable() {
         return hasPermit() || (context.getNanos() >= retryNanos && !isResponseOverdue());
+    }
+
+    /** Returns the time until which the bucket may reserve a grant for this pool's {@link #holderId}. */
+    long getWaiterExpiryNanos() {
+        return retryNanos + TokenBucket.WAITER_GRACE_NANOS;
     }
 
     /** Wakes {@code limiter} once the pool is available. */

@@ -8,13 +8,18 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.QueueSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The permit pools of one owner: one for each rate limit that its partitions use. See journal/rate-limits.md. */
 public final class PermitPools {
     final Context context;
+
+    /** The limiters whose partitions are exempt from eviction until their next permit. */
+    final Set<PartitionLimiter> retainedLimiters = new HashSet<>();
 
     private final Map<LimitReference, PermitPool> poolsByLimit = new HashMap<>();
     private @Nullable PermitSource source;
@@ -54,14 +59,22 @@ public final class PermitPools {
         return nextTurn++;
     }
 
-    /** A pool that is removed still reports its last permits to the bucket. */
+    /**
+     * A pool stays while it is a waiter of its bucket, because a successor would wait behind it. One that is removed
+     * still reports its last permits to the bucket.
+     */
     void releasePool(PermitPool pool) {
-        if (--pool.limiterCount == 0) poolsByLimit.remove(pool.limit);
+        if (--pool.limiterCount > 0) return;
+        if (context.getNanos() < pool.getWaiterExpiryNanos()) pool.removalTimer.scheduleBy(pool.getWaiterExpiryNanos());
+        else poolsByLimit.remove(pool.limit);
     }
 
     private PermitPool acquirePool(LimitReference limit, int bucketShard) {
         PermitPool pool = poolsByLimit.computeIfAbsent(
-                limit, key -> new PermitPool(context, requireNonNull(source), key, bucketShard));
+                limit,
+                key -> new PermitPool(
+                        context, requireNonNull(source), key, bucketShard, () -> poolsByLimit.remove(key)));
+        pool.removalTimer.cancel();
         pool.limiterCount++;
         return pool;
     }

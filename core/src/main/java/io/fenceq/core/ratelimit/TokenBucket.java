@@ -37,7 +37,7 @@ public final class TokenBucket {
     private static final long MAX_RETRY_DELAY_NANOS = SECOND;
 
     /** How long after its retry delay a waiter keeps its position. It first needs a worker's credit. */
-    private static final long WAITER_GRACE_NANOS = 200 * MILLISECOND;
+    static final long WAITER_GRACE_NANOS = 200 * MILLISECOND;
 
     private final Map<Long, Holder> holdersById = new LinkedHashMap<>();
     private final Map<Long, Waiter> waitersById = new LinkedHashMap<>();

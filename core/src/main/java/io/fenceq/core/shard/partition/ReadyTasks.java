@@ -47,6 +47,16 @@ public final class ReadyTasks {
         return isThrottled;
     }
 
+    /** Returns whether {@link #leaseTask} has requested a permit for the next lease. */
+    public boolean hasRequestedPermit() {
+        return limiter != null && limiter.hasRequestedPermit();
+    }
+
+    /** Returns whether the partition has a task that needs a permit, and may stay in memory until it has one. */
+    public boolean tryRetainForPermit() {
+        return limiter != null && countTasks() > 0 && limiter.tryRetainPartition();
+    }
+
     /**
      * Leases the oldest ready task of a dispatchable partition to {@code grant}. Returns false if the task's index page
      * or a rate limit's permit must arrive first; the shard's listener is told when that wait has ended.

@@ -15,4 +15,4 @@ For that reason, a backup without queues starts no replay. Creating the queue pa
 
 **Cost.** Two additive fields. A marked queue's scheduled tasks need one read of the catalog after each takeover, so they wait if its store group is down at that time.
 
-**Test.** `RestoredScheduleTest`.
+**Test.** `RestoredScheduleTest`, with expected failures for a backup without queues and for a queue that was resumed early.

@@ -15,4 +15,4 @@ And an owner retracted its answer to a poll's probe while the tasks were being r
 
 **Cost.** No format or protocol change. Beyond the limits, dispatch needs more reads, leases expire later, and rankings are partial. A queue with an evicted partition still takes about 400 bytes (calculated), without a limit on their number.
 
-**Test.** `OwnerMemoryScenarioTest`. A third of the random simulations have limits of one partition and three leases.
+**Test.** `OwnerMemoryScenarioTest`, with an expected failure for those queues. A third of the random simulations have limits of one partition and three leases.

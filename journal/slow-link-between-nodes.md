@@ -10,6 +10,7 @@ A sender's ping waits behind its own large frame, so the receiver also sends a s
 The socket's progress cannot replace that, because its buffer hides megabytes.
 
 **Cost.** A peer that keeps sending slowly keeps its link. A replica of 0.4.0 takes that sign of life for an error, and closes its link after 2 s instead of 3 s.
-A request still ends after 5 s, so a task that needs longer from its gateway to its owner gets `OUTCOME_UNKNOWN`.
+A request still ends after 5 s, so a task that needs longer from its gateway to its owner gets `OUTCOME_UNKNOWN` (an expected failure in `OwnerLinkTest`).
+That timeout stays, because the checks for late copies of enqueues and changes depend on it.
 
 **Tests.** `OwnerLinkTest`, `PeerTest` and `NodeConnectionTest`. On real processes, a task that took 6 s to cross a link closed each of the three kinds before, and none afterwards.

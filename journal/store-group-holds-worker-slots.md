@@ -15,4 +15,4 @@ It also compares the groups' latencies, and announces the tasks of slow ones as 
 **Cost.** A failed group's shards are loaded again after the outage. Their shard time stands still meanwhile, so their deadlines pass later by its duration.
 A slow group gets fewer slots. `Pull` and `Announcement` each have a new field, and the limit applies only if both brokers have this release. A poll without a wait can still wait for a slow group's commit, because it must not return nothing.
 
-**Test.** `SlowStoreGroupScenarioTest`.
+**Test.** `SlowStoreGroupScenarioTest`, with an expected failure for polls without a wait.

@@ -11,6 +11,7 @@ import io.fenceq.core.proto.SyncPartition;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,10 @@ class RestoredScheduleTest {
         broker.createQueue("payouts", "");
         broker.createQueue("fees", "");
         for (int index = 1; index <= 6; index++) scheduleTask(index % 2 == 1 ? "payouts" : "fees", "" + index, index);
+        backUpAndRestore();
+    }
+
+    private void backUpAndRestore() {
         List<WriteOperation> backup = broker.convertSnapshot(
                 (key, value) -> key[0] == RowKeys.FORMAT ? value : RestoredRows.convertValue(key, value));
         broker.pauseMillis(60_000);
@@ -110,11 +115,7 @@ class RestoredScheduleTest {
         switch (cause) {
             case "earlier release" -> resumeInCatalogAsEarlierRelease();
             case "own update" -> setPaused("refunds", false);
-            default -> {
-                cancelTasks("payouts", "1", "3", "5");
-                cancelTasks("fees", "2", "4", "6");
-                for (String queue : List.of("payouts", "fees")) broker.call("delete_queue {queue: '" + queue + "'}");
-            }
+            default -> deleteRestoredQueues();
         }
         broker.advanceMillis(1_100);
 
@@ -128,6 +129,29 @@ class RestoredScheduleTest {
         scheduleRefundInNewGroup();
 
         assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void knownIssueJoinBehindTheReplayWithoutAllRestoredQueuesPaused(boolean hasQueuesInBackup) {
+        if (hasQueuesInBackup) {
+            setPaused("fees", false);
+        } else {
+            deleteRestoredQueues();
+            backUpAndRestore();
+        }
+        scheduleRefundInNewGroup();
+        broker.enqueueTasks("refunds", "a", "charge");
+        setPaused("refunds", false);
+
+        KnownIssue.expectFailure(
+                "but was: <[refund, charge]>", () -> assertEquals(List.of("charge", "refund"), broker.drainTasks()));
+    }
+
+    private void deleteRestoredQueues() {
+        cancelTasks("payouts", "1", "3", "5");
+        cancelTasks("fees", "2", "4", "6");
+        for (String queue : List.of("payouts", "fees")) broker.call("delete_queue {queue: '" + queue + "'}");
     }
 
     private void scheduleRefundInNewGroup() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
+import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.Backlog;
@@ -16,6 +17,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.simulation.cluster.SimulatedBroker;
+import io.fenceq.store.testing.KnownIssue;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,17 +78,8 @@ class OwnerMemoryScenarioTest {
 
     @Test
     void evictsPartitionsWhoseTasksHaveNoWorker() throws IllegalAccessException {
-        var scenario = new Scenario(2, 1, 1, /* limitFactor= */ 0.1);
         int queueCount = 300;
-        for (int index = 0; index < queueCount; index++) {
-            Request.Builder creation = Request.newBuilder();
-            creation.getCreateQueueBuilder().setQueue("queue" + index).setOrderingGroup("queue" + index);
-            assertTrue(scenario.call(scenario.getOwner(), creation).hasCreateQueue());
-            Request.Builder enqueue = Scenario.createEnqueue("key", "task" + index);
-            enqueue.getEnqueueTaskBuilder().setQueue("queue" + index);
-            assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
-        }
-        scenario.scheduler.runFor(60 * SECOND);
+        Scenario scenario = createQueuesWithoutWorkers(queueCount);
 
         long partitionCount = countRetainedObjects(scenario.getOwner(), QueuePartition.class);
         assertTrue(partitionCount < queueCount, "no partition was evicted: partitionCount=" + partitionCount);
@@ -106,6 +99,31 @@ class OwnerMemoryScenarioTest {
         backlog = scenario.call(scenario.getOwner(), query).getGetCluster().getBacklog();
         assertEquals(TaskCounts.newBuilder().setCompleted(queueCount).build(), backlog.getCounts());
         assertFalse(backlog.getPartial());
+    }
+
+    @Test
+    void knownIssueLimitsTheRecordsOfEvictedQueues() throws IllegalAccessException {
+        long recordCount = countRetainedObjects(createQueuesWithoutWorkers(100).getOwner(), EvictedQueue.class);
+        long laterRecordCount =
+                countRetainedObjects(createQueuesWithoutWorkers(200).getOwner(), EvictedQueue.class);
+
+        KnownIssue.expectFailure(
+                "grows with queueCount",
+                () -> assertTrue(laterRecordCount <= recordCount, "recordCount grows with queueCount"));
+    }
+
+    private static Scenario createQueuesWithoutWorkers(int queueCount) {
+        var scenario = new Scenario(2, 1, 1, /* limitFactor= */ 0.1);
+        for (int index = 0; index < queueCount; index++) {
+            Request.Builder creation = Request.newBuilder();
+            creation.getCreateQueueBuilder().setQueue("queue" + index).setOrderingGroup("queue" + index);
+            assertTrue(scenario.call(scenario.getOwner(), creation).hasCreateQueue());
+            Request.Builder enqueue = Scenario.createEnqueue("key", "task" + index);
+            enqueue.getEnqueueTaskBuilder().setQueue("queue" + index);
+            assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
+        }
+        scenario.scheduler.runFor(60 * SECOND);
+        return scenario;
     }
 
     private static void killOtherBrokers(Scenario scenario, SimulatedBroker survivor) {

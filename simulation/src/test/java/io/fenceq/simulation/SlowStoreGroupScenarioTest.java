@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,40 @@ class SlowStoreGroupScenarioTest {
             assertEquals(TASKS_PER_QUEUE + index, handledQueues.count("group-0"));
         }
         scenario.runUntil(() -> handledQueues.count("group-1") == TASKS_PER_QUEUE);
+    }
+
+    @Test
+    void pollsWithoutAWaitDrainTheFirstGroupIfNoneIsSlow() {
+        assertPollsDrainFirstGroup(0, 0);
+    }
+
+    @Test
+    void waitingPollsDrainTheFirstGroupWhileTheSecondIsSlow() {
+        assertPollsDrainFirstGroup(SECOND * 9 / 10, 10_000);
+    }
+
+    @Test
+    void knownIssuePollsWithoutAWaitDrainTheFirstGroupWhileTheSecondIsSlow() {
+        KnownIssue.expectFailure(
+                "leased tasks of the healthy group", () -> assertPollsDrainFirstGroup(SECOND * 9 / 10, 0));
+    }
+
+    private static void assertPollsDrainFirstGroup(long secondGroupDelayNanos, long waitMillis) {
+        var scenario = createBacklogs(1, 0, secondGroupDelayNanos);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("group-*").setWaitMillis(waitMillis);
+        Multiset<String> leasedQueues = HashMultiset.create();
+        for (int index = 0; index < 4; index++) startPollLoop(scenario, poll, leasedQueues);
+        scenario.scheduler.runFor(3 * SECOND);
+
+        assertEquals(TASKS_PER_QUEUE, leasedQueues.count("group-0"), "leased tasks of the healthy group");
+    }
+
+    private static void startPollLoop(Scenario scenario, Request.Builder poll, Multiset<String> leasedQueues) {
+        var unused = scenario.submit(scenario.getOwner(), poll).thenAccept(response -> {
+            response.getLeaseTasks().getTasksList().forEach(task -> leasedQueues.add(task.getQueue()));
+            scenario.scheduler.schedule(SECOND / 100, () -> startPollLoop(scenario, poll, leasedQueues));
+        });
     }
 
     private static void assertFirstGroupDrains(long secondGroupDelayNanos, long timeoutNanos) {

@@ -113,6 +113,7 @@ public final class StreamSession extends Session {
     /** Withdraws all credits. Hand-outs that are already being committed are still pushed. */
     public void stop() {
         isStopped = true;
+        withheldCredits += freeCredits;
         pool.addCredits(this, -freeCredits);
         List.copyOf(pulls).forEach(OutstandingPull::withdraw);
     }
@@ -126,6 +127,7 @@ public final class StreamSession extends Session {
     /** The stream has ended. The worker may not have received the last hand-outs, and may be connected elsewhere. */
     public void close() {
         stop();
+        isStopAcknowledgmentDue = false;
         liveness.close();
         closeNoticeProbes();
         endedSessions.forEach(pools::removeSession);
@@ -189,9 +191,20 @@ public final class StreamSession extends Session {
 
     public void acknowledgeStopIfDue() {
         if (!isStopAcknowledgmentDue || !pulls.isEmpty() || pools.context.getNanos() < noticeDeadlineNanos) return;
-        if (mayHaveLostHandOut && !checkNoticesComplete()) return;
+        if (mayHaveLostHandOut && !checkNoticesComplete()) {
+            returnWithheldCredits();
+            return;
+        }
         isStopAcknowledgmentDue = false;
         stream.append(0).setUnsubscribed(true);
+    }
+
+    /** The worker's other streams need these slots, and {@code unsubscribed} can take as long as a shard's outage. */
+    private void returnWithheldCredits() {
+        if (withheldCredits == 0 || !subscription.hasRouting()) return;
+        var frame = stream.append(0);
+        frame.setReturnedCredits(frame.getReturnedCredits() + withheldCredits);
+        withheldCredits = 0;
     }
 
     private boolean checkNoticesComplete() {

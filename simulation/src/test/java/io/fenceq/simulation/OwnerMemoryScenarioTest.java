@@ -22,6 +22,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -102,6 +103,27 @@ class OwnerMemoryScenarioTest {
     }
 
     @Test
+    void servesEvictedQueuesBesideABacklog() {
+        var scenario = Scenario.createBeyondPartitionLimit(1);
+        scenario.createQueueWithTasks("pay.bulk", 60);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("pay.*");
+        assertEquals(1, scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasksCount());
+        for (int index = 0; index < 10; index++) scenario.createQueueWithTasks("pay." + index, 1);
+
+        Set<String> servedQueues = new HashSet<>();
+        for (int index = 0; index < 40; index++) {
+            scenario.scheduler.runFor(300 * MILLI);
+            LeasedTask task =
+                    scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasks(0);
+            servedQueues.add(task.getQueue());
+            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task))
+                    .hasCompleteTask());
+        }
+        assertEquals(11, servedQueues.size(), servedQueues::toString);
+    }
+
+    @Test
     void knownIssueLimitsTheRecordsOfEvictedQueues() throws IllegalAccessException {
         long recordCount = countRetainedObjects(createQueuesWithoutWorkers(100).getOwner(), EvictedQueue.class);
         long laterRecordCount =
@@ -114,14 +136,7 @@ class OwnerMemoryScenarioTest {
 
     private static Scenario createQueuesWithoutWorkers(int queueCount) {
         var scenario = new Scenario(2, 1, 1, /* limitFactor= */ 0.1);
-        for (int index = 0; index < queueCount; index++) {
-            Request.Builder creation = Request.newBuilder();
-            creation.getCreateQueueBuilder().setQueue("queue" + index).setOrderingGroup("queue" + index);
-            assertTrue(scenario.call(scenario.getOwner(), creation).hasCreateQueue());
-            Request.Builder enqueue = Scenario.createEnqueue("key", "task" + index);
-            enqueue.getEnqueueTaskBuilder().setQueue("queue" + index);
-            assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
-        }
+        for (int index = 0; index < queueCount; index++) scenario.createQueueWithTasks("queue" + index, 1);
         scenario.scheduler.runFor(60 * SECOND);
         return scenario;
     }

@@ -158,7 +158,7 @@ class RateLimitScenarioTest {
     @ParameterizedTest(name = "rate={0}, partitionCount={1}")
     @CsvSource({"1, 1", "20, 1", "1, 8"})
     void usesTheWholeRateBeyondTheLimitOnPartitions(double rate, int partitionCount) {
-        startOwnerBeyondPartitionLimit(partitionCount);
+        scenario = Scenario.createBeyondPartitionLimit(partitionCount);
         setQueueRate(rate);
         enqueueTasks(300, 300);
         startWorker(scenario.getOwner());
@@ -171,11 +171,11 @@ class RateLimitScenarioTest {
     /** The lease of queue "pinned" keeps its partition in memory. */
     @Test
     void evictedQueuesGetTheirTurnsAtASharedLimit() {
-        startOwnerBeyondPartitionLimit(1);
+        scenario = Scenario.createBeyondPartitionLimit(1);
         setBankRate(2);
         for (int index = 0; index < 12; index++) createBankQueue("wires" + index, 1, 0);
         createBankQueue("pinned", 1, 0);
-        leaseTaskForAnHour("pinned");
+        scenario.leaseTaskForAnHour("pinned");
         startWorker(scenario.getOwner(), "pinned");
         for (int index = 0; index < 12; index++) startWorker(scenario.getOwner(), "wires" + index);
         scenario.scheduler.runFor(26 * SECOND);
@@ -183,25 +183,6 @@ class RateLimitScenarioTest {
         assertLimitHeld(2);
         Multiset<String> queues = handledTasks.stream().map(Task::queue).collect(toImmutableMultiset());
         for (int index = 0; index < 12; index++) assertTrue(queues.count("wires" + index) >= 2, queues::toString);
-    }
-
-    /** The limit is 25 partitions, and one with a lease cannot be evicted. */
-    private void startOwnerBeyondPartitionLimit(int shardCount) {
-        scenario = new Scenario(1, shardCount, 1, /* limitFactor= */ 0.05);
-        for (int index = 0; index < 28; index++) {
-            String queue = "leased" + index;
-            Request.Builder creation = Request.newBuilder();
-            creation.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue);
-            callSuccessfully(creation);
-            enqueueToQueue(queue, 1);
-            leaseTaskForAnHour(queue);
-        }
-    }
-
-    private void leaseTaskForAnHour(String queue) {
-        Request.Builder poll = Request.newBuilder();
-        poll.getLeaseTasksBuilder().addQueues(queue).setLeaseMillis(3_600_000);
-        assertEquals(1, scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasksCount());
     }
 
     private void setBankRate(double rate) {
@@ -220,15 +201,7 @@ class RateLimitScenarioTest {
                 .setRateLimit("bank")
                 .setMaxDispatchPerSecond(ownRate);
         callSuccessfully(request);
-        enqueueToQueue(queue, 100);
-    }
-
-    private void enqueueToQueue(String queue, int taskCount) {
-        for (int index = 0; index < taskCount; index++) {
-            Request.Builder enqueue = Scenario.createEnqueue("account" + index, queue + "-" + index);
-            enqueue.getEnqueueTaskBuilder().setQueue(queue);
-            callSuccessfully(enqueue);
-        }
+        scenario.enqueueToQueue(queue, 100);
     }
 
     private void setQueueRate(double rate) {

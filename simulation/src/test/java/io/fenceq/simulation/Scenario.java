@@ -2,6 +2,7 @@ package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
@@ -91,6 +92,37 @@ final class Scenario {
                 .getSettingsBuilder()
                 .setLeaseMillis(LEASE_MILLIS);
         assertTrue(call(broker, request).hasCreateQueue());
+    }
+
+    /** Starts one broker whose limit is 25 partitions. Leases keep more than that in memory. */
+    static Scenario createBeyondPartitionLimit(int shardCount) {
+        var scenario = new Scenario(1, shardCount, 1, /* limitFactor= */ 0.05);
+        for (int index = 0; index < 28; index++) {
+            scenario.createQueueWithTasks("leased" + index, 1);
+            scenario.leaseTaskForAnHour("leased" + index);
+        }
+        return scenario;
+    }
+
+    void createQueueWithTasks(String queue, int taskCount) {
+        Request.Builder creation = Request.newBuilder();
+        creation.getCreateQueueBuilder().setQueue(queue).setOrderingGroup(queue);
+        assertTrue(call(getOwner(), creation).hasCreateQueue());
+        enqueueToQueue(queue, taskCount);
+    }
+
+    void enqueueToQueue(String queue, int taskCount) {
+        for (int index = 0; index < taskCount; index++) {
+            Request.Builder enqueue = createEnqueue("account" + index, queue + "-" + index);
+            enqueue.getEnqueueTaskBuilder().setQueue(queue);
+            assertTrue(call(getOwner(), enqueue).hasEnqueueTask());
+        }
+    }
+
+    void leaseTaskForAnHour(String queue) {
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues(queue).setLeaseMillis(3_600_000);
+        assertEquals(1, call(getOwner(), poll).getLeaseTasks().getTasksCount());
     }
 
     void runUntil(BooleanSupplier condition) {

@@ -16,6 +16,8 @@ final class PartitionBudget {
     private static final int PARTITIONS_PER_CHECK = 512;
     /** Keeps evictions ahead of additions, although most visited partitions may be in use. */
     private static final int VISITS_PER_ADDITION = 8;
+    /** The newest partitions stay, up to this fraction of the limit, so that they get their turn although leases pin all others. */
+    private static final int PROTECTED_FRACTION_DIVISOR = 8;
 
     private final Set<QueuePartition> partitions = new LinkedHashSet<>();
     private final EvictedQueues evictedQueues;
@@ -23,6 +25,7 @@ final class PartitionBudget {
     private final Timers.Timer trimTimer;
     private final int maxCount;
     private int excessAdditionCount;
+    private long additionCount;
 
     PartitionBudget(Context context, EvictedQueues evictedQueues) {
         this.evictedQueues = evictedQueues;
@@ -34,6 +37,7 @@ final class PartitionBudget {
 
     void addPartition(QueuePartition partition) {
         partitions.add(partition);
+        partition.additionNumber = ++additionCount;
         if (!isNearlyFull()) return;
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
         excessAdditionCount++;
@@ -60,7 +64,9 @@ final class PartitionBudget {
             QueuePartition partition = partitions.iterator().next();
             partitions.remove(partition);
             partitions.add(partition);
-            if (partition.isIdle() || partitions.size() > maxCount) partition.partitions.evictIfUnused(partition);
+            boolean isProtected = additionCount - partition.additionNumber < maxCount / PROTECTED_FRACTION_DIVISOR;
+            if (partition.isIdle() || (partitions.size() > maxCount && !isProtected))
+                partition.partitions.evictIfUnused(partition);
         }
     }
 }

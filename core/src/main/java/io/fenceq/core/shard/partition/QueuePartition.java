@@ -38,6 +38,8 @@ public final class QueuePartition extends Row {
     boolean isResident;
     /** The sequence of the commit that writes its row of the resident index. */
     long indexSequence;
+    /** Maintained by {@link PartitionBudget}. */
+    long additionNumber;
 
     private QueueDescriptor descriptor;
     private long storedVersion;

@@ -1,0 +1,11 @@
+# A backlog starved the evicted queues of its selector
+
+**Found by** an independent tester (a model). With leases in more partitions than the [limit](owner-memory-after-takeover.md), a worker of `pay.*` ran only the backlog, and none of 20 small queues.
+
+**Cause.** Only a selector's first ready partition was exempt from eviction. A reloaded one joined behind it, and was evicted before the next credit arrived.
+
+**Fix.** The newest partitions, up to an eighth of the limit, are not evicted.
+
+**Cost.** The limit is exceeded by that much while all other partitions are in use. A partition can still lose its turn if the owner loads more than that between two credits.
+
+**Test.** `OwnerMemoryScenarioTest.servesEvictedQueuesBesideABacklog`.

@@ -7,7 +7,7 @@ reserved its tokens for the earlier IDs, which never returned. Under a shared li
 The test showed a third cause: a large backlog passed admission control again when its permit arrived, and a queue that needed no admission took that permit.
 
 **Fix.** A lease is admitted only once. A pool stays while the bucket lists it as a waiter. A partition that has a subscriber and needs a permit stays in memory until it has one.
-At most a quarter of the limit on partitions is used that way, and half of that only by partitions that have had no permit since they were loaded, so that they rotate.
+At most a quarter of the limit on partitions is used that way, and further queues wait in FIFO order. Reserving half of it for newly loaded partitions instead starved 3 of 12 queues.
 
 **Cost.** Those partitions displace others, or exceed the limit by a quarter if all others are in use.
 

@@ -5,7 +5,6 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import io.fenceq.core.common.Timers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,6 @@ public final class PartitionLimiter {
     private int pendingCount;
     private long progressNanos;
     private boolean isClosed;
-    private boolean hasAcquiredPermit;
     private boolean hasRequestedPermit;
 
     PartitionLimiter(PermitPools allPools, List<PermitPool> pools, Runnable onAvailable) {
@@ -69,22 +67,15 @@ public final class PartitionLimiter {
         reservedGrants.clear();
         reservationTimer.cancel();
         turn = allPools.allocateTurn();
-        hasAcquiredPermit = true;
         hasRequestedPermit = false;
         cancelRetention();
         if (pendingCount++ == 0) progressNanos = allPools.context.getNanos();
         return permit;
     }
 
-    /**
-     * Returns whether the partition may stay in memory until its next permit, and so keep its {@link #turn}. Half of the
-     * capacity is for those that have had no permit since they were loaded, so that they rotate if it does not suffice.
-     */
-    public boolean tryRetainPartition() {
-        Set<PartitionLimiter> retained = allPools.retainedLimiters;
-        int maxCount = Math.max(2, allPools.context.options.getMaxPartitions() / 4);
-        if (retained.size() < (hasAcquiredPermit ? maxCount / 2 : maxCount)) retained.add(this);
-        return retained.contains(this);
+    /** Returns whether the partition may stay in memory until its next permit, and so keep its {@link #turn}. */
+    public boolean tryRetainPartition(long queueId) {
+        return allPools.retainedLimiters.tryAddLimiter(this, queueId);
     }
 
     /** Returns whether the latest {@link #tryAcquirePermit} returned null. */
@@ -93,7 +84,7 @@ public final class PartitionLimiter {
     }
 
     private void cancelRetention() {
-        allPools.retainedLimiters.remove(this);
+        allPools.retainedLimiters.removeLimiter(this);
     }
 
     /** Invalidates the permits whose leases have not started. */

@@ -8,18 +8,14 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.QueueSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The permit pools of one owner: one for each rate limit that its partitions use. See journal/rate-limits.md. */
 public final class PermitPools {
     final Context context;
-
-    /** The limiters whose partitions are exempt from eviction until their next permit. */
-    final Set<PartitionLimiter> retainedLimiters = new HashSet<>();
+    final RetainedLimiters retainedLimiters;
 
     private final Map<LimitReference, PermitPool> poolsByLimit = new HashMap<>();
     private @Nullable PermitSource source;
@@ -27,6 +23,7 @@ public final class PermitPools {
 
     public PermitPools(Context context) {
         this.context = context;
+        retainedLimiters = new RetainedLimiters(context);
     }
 
     /** Call before the owner opens a shard. */

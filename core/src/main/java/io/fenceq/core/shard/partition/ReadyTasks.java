@@ -54,7 +54,7 @@ public final class ReadyTasks {
 
     /** Returns whether the partition has a task that needs a permit, and may stay in memory until it has one. */
     public boolean tryRetainForPermit() {
-        return limiter != null && countTasks() > 0 && limiter.tryRetainPartition();
+        return limiter != null && countTasks() > 0 && limiter.tryRetainPartition(partition.getQueueId());
     }
 
     /**

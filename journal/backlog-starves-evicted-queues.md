@@ -4,7 +4,8 @@
 
 **Cause.** Only a selector's first ready partition was exempt from eviction. A reloaded one joined behind it, and was evicted before the next credit arrived.
 
-**Fix.** The newest partitions, up to an eighth of the limit, are not evicted.
+**Fix.** The newest partitions, up to an eighth of the limit, are not evicted. That alone served 2 of 10 queues in the test:
+a reloaded partition misses its first turn, because it must read an index page. So a selector also keeps one such partition until its next turn.
 
 **Cost.** The limit is exceeded by that much while all other partitions are in use. A partition can still lose its turn if the owner loads more than that between two credits.
 

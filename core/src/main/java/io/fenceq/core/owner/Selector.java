@@ -55,6 +55,9 @@ final class Selector {
     /** Subscriptions with a pull that ends once {@link #loadingPartitions} is empty. */
     private final Set<Subscription> pageWaiters = new LinkedHashSet<>(2);
 
+    /** One partition that missed its turn, usually for its first index page. It stays in memory until its next turn. */
+    private @Nullable QueuePartition deferredPartition;
+
     boolean isChanged;
 
     Selector(String text, Dispatcher dispatcher) {
@@ -132,10 +135,12 @@ final class Selector {
     void markLoading(QueuePartition partition) {
         getPartitions(dispatcher.isSlow(partition)).remove(partition);
         loadingPartitions.add(partition);
+        if (deferredPartition == null) deferredPartition = partition;
         dispatcher.markChanged(this);
     }
 
     void removePartition(QueuePartition partition) {
+        if (partition.equals(deferredPartition)) deferredPartition = null;
         stopLoading(partition);
         getPartitions(dispatcher.isSlow(partition)).remove(partition);
         if (readyPartitions.isEmpty()) dispatcher.markChanged(this);
@@ -154,6 +159,7 @@ final class Selector {
     /** The next partition stays in memory, so that a selector without credits does not load and evict in a loop. */
     boolean needsPartition(QueuePartition partition) {
         return loadingPartitions.contains(partition)
+                || partition.equals(deferredPartition)
                 || partition.equals(Iterables.getFirst(getPartitions(dispatcher.isSlow(partition)), null));
     }
 
@@ -172,6 +178,7 @@ final class Selector {
     QueuePartition rotatePartitions(boolean isSlow) {
         Set<QueuePartition> partitions = getPartitions(isSlow);
         QueuePartition partition = partitions.iterator().next();
+        if (partition.equals(deferredPartition)) deferredPartition = null;
         if (partitions.size() > 1 && partitions.remove(partition)) partitions.add(partition);
         loadEvictedPartitions(partitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1);
         return partition;

@@ -12,6 +12,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -305,6 +306,19 @@ class DataLossTest {
         assertEquals(
                 Map.of("team", "billing"),
                 broker.call("get_queue {queue: 'charges'}").getGetQueue().getLabelsMap());
+    }
+
+    @Test
+    void keepsTheLabelsOfAQueueWhoseCreationTheCatalogLost() {
+        broker.createQueue("charges", "");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.createQueue("refunds", "");
+        broker.call("update_queue {queue: 'refunds' labels {key: 'team' value: 'billing'}}");
+        broker.restoreShards(snapshot, CATALOG);
+        int labelCount =
+                broker.call("get_queue {queue: 'refunds'}").getGetQueue().getLabelsCount();
+
+        KnownIssue.expectFailure("label count", () -> assertEquals(1, labelCount, "label count"));
     }
 
     @Test

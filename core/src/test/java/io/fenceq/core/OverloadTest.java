@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -162,22 +163,25 @@ class OverloadTest {
 
     @Test
     void admitsACompletionWhileAnotherShardFillsItsLimitOnReceipts() {
-        broker.enqueueTasks("flooded", "account", "charge");
+        var smallBroker = new SingleBroker(BrokerOptions.getDefaults().scaleLimits(0.01));
+        for (String queue : List.of("flooded", "other"))
+            smallBroker.call("create_queue {queue: '" + queue + "' ordering_group: '" + queue + "'}");
+        smallBroker.enqueueTasks("flooded", "account", "charge");
         String extension =
-                "extend_lease {receipt: '" + broker.leaseTask("charge").getReceipt() + "'}";
-        broker.enqueueTasks("other", "account", "payout");
+                "extend_lease {receipt: '" + smallBroker.leaseTask("charge").getReceipt() + "'}";
+        smallBroker.enqueueTasks("other", "account", "payout");
         String completion =
-                "complete_task {receipt: '" + broker.leaseTask("payout").getReceipt() + "'}";
-        broker.setWritesFailing(true);
+                "complete_task {receipt: '" + smallBroker.leaseTask("payout").getReceipt() + "'}";
+        smallBroker.setWritesFailing(true);
         List<Response> responses;
         do {
-            responses = broker.submit(extension);
-            broker.advanceMillis(0);
+            responses = smallBroker.submit(extension);
+            smallBroker.advanceMillis(0);
         } while (responses.isEmpty());
         assertEquals(1, countRefusals(List.of(responses)));
 
-        List<Response> completionResponses = broker.submit(completion);
-        broker.advanceMillis(0);
+        List<Response> completionResponses = smallBroker.submit(completion);
+        smallBroker.advanceMillis(0);
         assertEquals(List.of(), completionResponses);
     }
 

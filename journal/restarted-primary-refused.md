@@ -4,13 +4,11 @@ Found by an independent tester (a model).
 
 **How it showed.** A primary crashed, restarted on its own files in standby mode, and was promoted. Its running broker refused it permanently.
 
-**Cause.** It has a new timeline and was no synchronous standby, like a promoted asynchronous one. Witnesses could not refute that verdict.
+**Cause.** It has a new timeline and was no synchronous standby, like a promoted asynchronous one.
 
-**Fix.** The verdict is withdrawn if a broker has run throughout, and the witnesses of all members find their last commits.
+**Not fixed.** The attempt withdrew the verdict if a broker had run throughout and all witnesses found their last commits. The tester then showed a loss, so it was undone:
+a broker is paused and the asynchronous standby stops, while another broker starts, confirms tasks and fails with the primary. The promoted standby has the last commit
+of every witness that it lists, and was served with 20 tasks missing. Comparing the server's address was rejected, because a standby can take over its primary's.
+Backup and restore continues.
 
-**What remains, and why.** If all brokers have restarted, only files are witnesses. After a power loss they can lack the same last commits as an asynchronous standby,
-so accepting them could hide a loss. The server stays refused; backup and restore continues.
-
-**Cost.** A refusal takes 5 s if a witness is missing. An asynchronous standby that has every witness's last commit is accepted too.
-
-**Test.** `DataLossDetectorTest.acceptsPrimaryThatRestartedInStandbyMode`. `acceptsPrimaryThatRestartedInStandbyModeWithoutRunningClient` is the expected failure for what remains.
+**Test.** In `DataLossDetectorTest`, `acceptsPrimaryThatRestartedInStandbyMode` is the expected failure. `refusesAsynchronousPromotionThatAllListedWitnessesAccept` fails with the attempt.

@@ -64,14 +64,9 @@ final class DataLossDetector implements AutoCloseable {
     /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
     static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
 
-    private static final String IS_ARCHIVE_VERDICT = "loss_reason LIKE 'it was recovered from an archive%'";
-
-    /**
-     * A promoted synchronous standby with a restore_command, or a primary that restarted in standby mode, can get these
-     * verdicts too. Every other verdict is permanent.
-     */
+    /** A promoted synchronous standby with a restore_command can get this verdict too. Every other verdict is permanent. */
     private static final String IS_REFUTABLE =
-            "(" + IS_ARCHIVE_VERDICT + " OR loss_reason LIKE 'a standby that was not synchronous%')";
+            "(is_synchronous AND loss_reason LIKE 'it was recovered from an archive%')";
 
     private static final String UPDATE_IDENTITY =
             """
@@ -106,14 +101,13 @@ final class DataLossDetector implements AutoCloseable {
      * long after the last commit, shows a broker of 0.4.0, for whose commits nobody has checked.
      * Files alone refute less, because a restore or a power loss can roll them back as far as the database.
      */
-    private static final String REFUTE_LOSS = """
+    private static final String REFUTE_LOSS =
+            """
             UPDATE fenceq.timeline SET loss_reason = NULL
             WHERE %s AND ? >= (SELECT greatest(count(*), 1) FROM fenceq.members)
               AND NOT EXISTS (SELECT FROM fenceq.members WHERE to_timestamp(heartbeat_at_micros / 1e6)
                 > (SELECT max(committed_at) FROM fenceq.witnesses) + interval '%s s')
-              AND (? OR (is_synchronous AND %s AND (%s) IS NOT TRUE))""".formatted(
-                    IS_REFUTABLE, ServerStart.LIVENESS_WINDOW.toSeconds(), IS_ARCHIVE_VERDICT, IS_AT_END_OF_SEGMENT)
-            + COMMIT_LOCALLY;
+              AND (? OR (%s) IS NOT TRUE)""".formatted(IS_REFUTABLE, ServerStart.LIVENESS_WINDOW.toSeconds(), IS_AT_END_OF_SEGMENT) + COMMIT_LOCALLY;
 
     private static final String READ_LOSS_REASON =
             "SELECT loss_reason FROM fenceq.timeline WHERE loss_reason IS NOT NULL";

@@ -354,17 +354,20 @@ class DataLossDetectorTest {
         clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
     }
 
+    /** {@link #store} is idle as a paused broker is, so it finds its last commit on the standby. */
     @Test
-    void acceptsPrimaryThatRestartedInStandbyMode() throws Exception {
-        restartPrimaryInStandbyMode();
+    void refusesAsynchronousPromotionThatAllListedWitnessesAccept() throws Exception {
+        standby.kill();
+        try (BlockingStore unlistedClient = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
+            assertTakesOverAndCommits(unlistedClient, 2);
+        }
+        promoteStandby(standby);
 
-        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
+        assertRefused(getUrl(), "a standby that was not synchronous");
     }
 
-    /** A state file can lack the same last commits as an asynchronous standby. */
     @Test
-    void acceptsPrimaryThatRestartedInStandbyModeWithoutRunningClient() throws Exception {
-        store.close();
+    void acceptsPrimaryThatRestartedInStandbyMode() throws Exception {
         restartPrimaryInStandbyMode();
 
         KnownIssue.expectFailure(

@@ -79,11 +79,14 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 
 Each file says who found the bug, its cause, the fix, its cost and its test. [Their total cost](cost-of-fixes.md) was measured together.
 
+- [A backlog starved the evicted queues of its selector](backlog-starves-evicted-queues.md)
 - [A backup copied a restarted former primary](backup-of-former-primary.md)
 - [A backup lost messages that moved between shards](backup-of-several-instants.md)
 - [A backup of a database that had lost writes claimed to be current](backup-time-after-database-loss.md)
 - [A batch kept the second of two duplicates](batch-keeps-second-duplicate.md)
+- [A batch that repeated confirmed tasks before a failed one never succeeded](batch-repeats-confirmed-tasks.md)
 - [A batch was split by outdated routes](batch-split-by-cached-routes.md)
+- [A block-level rollback went unnoticed in an idle group](rollback-of-idle-group.md)
 - [A block-level rollback went unnoticed once its witnesses had restarted (partly open)](block-level-rollback.md)
 - [A broker joined a foreign cluster while its own was down](only-foreign-nodes-answer.md)
 - [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
@@ -111,6 +114,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
 - [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)
+- [A group that was deleted after a recovery reused task IDs](deletion-after-recovery-reuses-task-ids.md)
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
 - [A handler's close() blocked a concurrent close()](close-in-handler.md)
 - [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
@@ -122,6 +126,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
 - [A long gRPC refusal changed its status](grpc-trailer-size.md)
 - [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)
+- [A lost disk stopped the store after `store recover --outdated-copies`](lost-disk-after-accepted-rollback.md)
 - [A lost disk that 0.4.0 wrote kept its abandoned state](lost-disk-of-earlier-release.md)
 - [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
 - [A lost disk that started first voted after a recovery](lost-disk-starts-first.md)
@@ -137,6 +142,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A poll returned nothing during a store outage](poll-is-empty-during-store-outage.md)
 - [A poll's response exceeded its size limit](poll-size-limit.md)
 - [A power loss undid a revocation](power-loss-undid-file-changes.md)
+- [A primary that restarted in standby mode was refused](restarted-primary-refused.md)
 - [A producer never recovered from a burst](producer-after-burst.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
 - [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
@@ -175,12 +181,14 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A search result opened another account's task](search-opened-another-task.md)
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)
+- [A second upgrade from 0.4.0 stopped intact replicas](disks-replaced-during-downgrade.md)
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
 - [A slow broker was drained every 5 s, and the waiting one never](slow-broker-drains-flap.md)
 - [A start during a restore erased the sign of a copy](start-during-restore.md)
 - [A state beyond the longest log survived a recovery](state-beyond-log.md)
 - [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
 - [A step of the database's clock disabled failover](postgres-clock-step.md)
+- [A stopped stream kept its slots during an outage](stopped-stream-keeps-slots.md)
 - [A store whose group directories were deleted started empty](deleted-group-directories.md)
 - [A subscriber was taken for an asynchronous standby](subscriber-taken-for-standby.md)
 - [A successful purge left messages](purge-leaves-messages.md)
@@ -195,7 +203,9 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A zeroed archive footer stopped a node without naming the file](zeroed-archive-footer.md)
 - [Adding and removing one replica removed it](replica-added-and-removed.md)
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
+- [After a refusal, a backup's time followed the lost tasks](backup-time-after-refusal.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
+- [An SQS action retained all its responses](sqs-action-retains-responses.md)
 - [An SQS batch failed valid entries](sqs-batch-blames-valid-entries.md)
 - [An SQS listing exhausted the output budget](sqs-listing-exhausts-output-budget.md)
 - [An SQS message that is replayed after a restore has another idempotency key](sqs-replay-changes-idempotency-key.md)
@@ -205,6 +215,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [An evicted partition overwrote the live one](evicted-partition-changed.md)
 - [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)
 - [An operator request with a broken body had no audit record](incomplete-request-without-audit-record.md)
+- [An outdated state file made brokers accept an archive recovery](outdated-state-file.md)
 - [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
 - [Another session's open transaction slowed every commit](postgres-old-snapshot.md)
 - [Arguments of a wrong type in the TypeScript producer](typescript-argument-types.md)
@@ -214,6 +225,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)
 - [Closed pools delayed other pools' catalog look-ups](closed-pools-delay-look-ups.md)
 - [Commits were resent while they only waited behind larger ones](resends-behind-large-requests.md)
+- [Eviction starved a queue with a rate limit](evicted-rate-limited-queue.md)
 - [Failed enqueues that were repeated in order committed in another order](repeated-enqueues-reordered.md)
 - [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
 - [Headers in a Map were dropped](typescript-map-headers.md)
@@ -244,10 +256,12 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [Store addresses of two clusters](addresses-of-two-clusters.md)
 - [The Raft library's buffer pool exhausted the heap](replication-buffer-pool.md)
 - [The SDKs confirmed an enqueue from an outdated lookup](enqueue-confirmed-from-cache.md)
+- [The SDKs retried a poll without a request ID](sdk-poll-without-request-id.md)
 - [The SQS identity of a message omitted its step](sqs-message-identity-omits-step.md)
 - [The TypeScript SDK ignored unknown fields](typescript-unknown-fields.md)
 - [The TypeScript worker started handlers after `shutdown()`](typescript-handlers-after-shutdown.md)
 - [The advised repeat of `key cancel` cancelled the next task](repeated-key-cancellation.md)
+- [The backup of a reloaded dump had the time of the server's start](backup-time-of-reloaded-dump.md)
 - [The dashboard sent its token to another cluster](dashboard-token-of-other-cluster.md)
 - [The dashboard showed wrong states](dashboard-wrong-states.md)
 - [The emptied first replica elected itself](first-replica-elects-itself.md)
@@ -267,6 +281,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [Waiting polls could get completions refused](polls-refuse-completions.md)
 - [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
 - [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
+- [`close()` returned early in a handler of another client](close-in-handler-of-another-client.md)
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)
 - [`getTaskPayload` broke the TypeScript client's connection after a restore](typescript-payload-task-id.md)
 - [`rate-limit delete` asked for no confirmation](unconfirmed-rate-limit-deletion.md)

@@ -79,10 +79,11 @@ public final class GatewayAccess {
      * callbacks run. Throws {@code ApiException} if there is no valid token.
      */
     public CompletableFuture<Response> submitRequest(Exchange exchange, Request request) {
-        UnaryCall call = new UnaryCall(exchange, accessControl.getPrincipal(exchange), request);
+        var response = new CompletableFuture<Response>();
+        UnaryCall call = new UnaryCall(exchange, accessControl.getPrincipal(exchange), request, response);
         callGate.runWhenOpen(call::scheduleStart, exchange.getEventLoop());
         exchange.addEndListener(call::cancelIfPending);
-        return call.response;
+        return response;
     }
 
     /** Makes a call with the broker's own rights, which continues after {@code exchange} has ended. Its result is ignored. */
@@ -98,7 +99,6 @@ public final class GatewayAccess {
 
     private final class UnaryCall implements UnaryEnqueueScheduler.Call {
         final RoleLoop<Gateway> loop;
-        final CompletableFuture<Response> response = new CompletableFuture<>();
         private final Exchange exchange;
         private final Principal principal;
         private boolean isEnded;
@@ -106,11 +106,15 @@ public final class GatewayAccess {
         /** Null once the call has ended, when its size no longer counts against the limit on uploads. */
         private @Nullable Request request;
 
-        /** Null until the call is submitted. */
+        /** Null once completed: an exchange retains its calls until it ends, and an SQS action can make hundreds. */
+        private @Nullable CompletableFuture<Response> pendingResponse;
+
+        /** Null until the call is submitted, and after its response. */
         private @Nullable Runnable cancellation;
 
-        UnaryCall(Exchange exchange, Principal principal, Request request) {
+        UnaryCall(Exchange exchange, Principal principal, Request request, CompletableFuture<Response> response) {
             this.request = request;
+            pendingResponse = response;
             this.principal = principal;
             this.exchange = exchange;
             loop = getGatewayLoop(exchange);
@@ -182,6 +186,11 @@ public final class GatewayAccess {
                     : Response.newBuilder().setProblem(revocation).build();
             // The future's callbacks may submit further calls, which must not run inside the gateway.
             loop.getEventLoop().execute(() -> {
+                CompletableFuture<Response> response = pendingResponse;
+                if (response == null) return;
+                pendingResponse = null;
+                request = null;
+                cancellation = null;
                 int messageBytes = checkedResult.getSerializedSize();
                 if (messageBytes <= MemoryBudget.SMALL_MESSAGE_BYTES) response.complete(checkedResult);
                 else largeResponses.sendResponse(exchange, messageBytes, () -> response.complete(checkedResult));

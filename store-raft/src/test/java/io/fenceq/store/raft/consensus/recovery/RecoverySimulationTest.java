@@ -66,6 +66,15 @@ final class RecoverySimulationTest {
         runSeeds(List.of("a", "b", "c", "d", "e").subList(0, nodeCount), this::shortenLogsAmongFaults);
     }
 
+    /** This seed once left the group without a leader. */
+    @Test
+    void recoversFromShortenedLogsWithSeed465() throws IOException {
+        simulation = new RecoverySimulation(465, List.of("a", "b", "c", "d", "e"));
+        random = simulation.random;
+        assertRecovers();
+        shortenLogsAmongFaults();
+    }
+
     @Test
     void electsALeaderIfOnlyTheRemovedLeaderHasTheFinalConfiguration() {
         runSeeds(List.of("a", "b", "c", "d"), () -> {

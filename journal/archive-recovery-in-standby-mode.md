@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 and it replayed no commit that is newer than its own start. A recovery that ends within a segment has the state of a restarted synchronous standby, so only a [witness](undetected-database-loss.md) detects it.
 
 **Cost.** A synchronous standby that restarts between the failure and its promotion is refused if its WAL ends with a segment switch or in the last 32 KiB of a segment
-(0.2% of the positions in 16 MiB). [Witnesses refute that verdict](detached-standby-refused.md).
+(0.2% of the positions in 16 MiB). [That verdict is permanent](detached-standby-refused.md).
 
 **Test.** `DataLossDetectorTest.refusesStandbyThatReplayedOnlyWholeSegments`. `acceptsStandbyThatStreamedUpToEndOfSegment` and
 `acceptsSynchronousStandbyWithRestoreCommandThatRestartedBeforePromotion` limit the rule.

@@ -6,14 +6,9 @@ Found by an independent tester (a model).
 
 **Cause.** It has replayed WAL and has not tried to stream, like a server in archive recovery.
 
-**Fix.** In a cluster with synchronous standbys, that verdict is withdrawn once the [witness](undetected-database-loss.md) of every broker that was writing has found its last commit.
-Accepting every recovery that ends within a segment was rejected, because it would also accept a base backup without later WAL.
-One witness is not enough: it may have stopped before the others made the lost commits.
+**The fix was undone.** It withdrew that verdict once the [witness](undetected-database-loss.md) of every listed broker had found its last commit.
+A tester of the fix cut off one broker with an asynchronous standby, let a new broker confirm 20 tasks, and then promoted the standby. The database did not list the new broker,
+so the first one withdrew the verdict, and served without those tasks. No listed witness can rule that out. The verdict is permanent again; backup and restore continues.
 
-**What remains.** If a broker and its state directory are lost together with the primary, nothing shows whether it made further commits. The server is in the same state after an
-archive recovery that lost those, so it may have lost confirmed writes, and stays refused. Backup and restore continues.
-
-**Cost.** An archive recovery that ends within a segment, at an instant at which no broker ran, is accepted by the brokers that ran before it, until one that ran later connects. It reuses no task ID.
-
-**Test.** In `DataLossDetectorTest`: `acceptsSynchronousStandbyThatWasDetachedBeforePromotion`, `acceptsPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration` and
-`refusesDetachedStandbyThatLacksCommit`. `acceptsDetachedStandbyOnceLastWitnessReturns` has the expected failure for what remains.
+**Test.** In `DataLossDetectorTest`, `refusesDetachedStandbyThatAllListedWitnessesAccept` shows the loss. `acceptsSynchronousStandbyThatWasDetachedBeforePromotion` and
+`acceptsPromotedStandbyWithRestoreCommandAfterCrashOrReconfiguration` are expected failures.

@@ -34,6 +34,11 @@ class ColdStartSeedsTest {
     }
 
     @Test
+    void atMostDoublesTheLatencyOfQuietQueuesBesideThreeFloods() {
+        expectFailure("at most", new AdmissionControlTest(5)::isolatesQuietQueuesFromFewerFloodedOnes);
+    }
+
+    @Test
     void stopsRefusingWithinASecondAfterAnOverloadOfManyQueues() {
         var test = new AdmissionControlTest(25);
         expectFailure("expected: <0>", () -> test.completesMostOfItsCapacityAtThreeTimesCapacityAndRecovers(300, 1, 1));

@@ -64,10 +64,6 @@ final class DataLossDetector implements AutoCloseable {
     /** A promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
     static final String COMMIT_LOCALLY = " RETURNING set_config('synchronous_commit', 'local', true)";
 
-    /** A promoted synchronous standby with a restore_command can get this verdict too. Every other verdict is permanent. */
-    private static final String IS_REFUTABLE =
-            "(is_synchronous AND loss_reason LIKE 'it was recovered from an archive%')";
-
     private static final String UPDATE_IDENTITY =
             """
             UPDATE fenceq.timeline t
@@ -89,25 +85,11 @@ final class DataLossDetector implements AutoCloseable {
                 ELSE t.loss_reason
               END
             FROM (%s) c, (SELECT (%s) AS standby_name) s
-            WHERE (t.loss_reason IS NULL OR %s) AND (t.system_id, t.timeline_id, t.database_oid, t.table_oids)
-              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(HAS_REPLAYED_ONLY_WHOLE_SEGMENTS, CURRENT_IDENTITY, OWN_STANDBY_NAME, IS_REFUTABLE)
-                    + COMMIT_LOCALLY;
+            WHERE t.loss_reason IS NULL AND (t.system_id, t.timeline_id, t.database_oid, t.table_oids)
+              <> (c.system_id, c.timeline_id, c.database_oid, c.table_oids)""".formatted(HAS_REPLAYED_ONLY_WHOLE_SEGMENTS, CURRENT_IDENTITY, OWN_STANDBY_NAME) + COMMIT_LOCALLY;
 
     private static final String RECORD_LOSS =
-            "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL OR " + IS_REFUTABLE + COMMIT_LOCALLY;
-
-    /**
-     * The parameters are the number of witnesses, and whether this client ran throughout. A further member, or a heartbeat
-     * long after the last commit, shows a broker of 0.4.0, for whose commits nobody has checked.
-     * Files alone refute less, because a restore or a power loss can roll them back as far as the database.
-     */
-    private static final String REFUTE_LOSS =
-            """
-            UPDATE fenceq.timeline SET loss_reason = NULL
-            WHERE %s AND ? >= (SELECT greatest(count(*), 1) FROM fenceq.members)
-              AND NOT EXISTS (SELECT FROM fenceq.members WHERE to_timestamp(heartbeat_at_micros / 1e6)
-                > (SELECT max(committed_at) FROM fenceq.witnesses) + interval '%s s')
-              AND (? OR (%s) IS NOT TRUE)""".formatted(IS_REFUTABLE, ServerStart.LIVENESS_WINDOW.toSeconds(), IS_AT_END_OF_SEGMENT) + COMMIT_LOCALLY;
+            "UPDATE fenceq.timeline SET loss_reason = ? WHERE loss_reason IS NULL" + COMMIT_LOCALLY;
 
     private static final String READ_LOSS_REASON =
             "SELECT loss_reason FROM fenceq.timeline WHERE loss_reason IS NOT NULL";
@@ -174,7 +156,7 @@ final class DataLossDetector implements AutoCloseable {
             ServerStart.recordLossTime(session);
             session.executeQuery(RECORD_LOSS, row -> {}, "it lacks commits that a broker has seen");
         }
-        throwOnLoss(session, READ_LOSS_REASON + " AND NOT " + IS_REFUTABLE);
+        throwOnLoss(session, READ_LOSS_REASON);
         if (files != null) checkCommitsOfOtherLocations(unknownCommits, files);
 
         int[] awaitedWitnessCount = {0};
@@ -215,9 +197,6 @@ final class DataLossDetector implements AutoCloseable {
         boolean hasAllWitnesses = start.missingWitnessCount() == 0;
         if (!hasAllWitnesses && System.nanoTime() - firstSeenNanos < WITNESS_TIMEOUT.toNanos())
             return start.missingWitnessCount();
-        if (hasAllWitnesses) session.executeQuery(REFUTE_LOSS, row -> {}, start.witnessCount(), hasCommitted());
-
-        // The start of a refused server stays unverified, so that a late witness can still refute the verdict.
         List<String> lossReasons = new ArrayList<>();
         session.executeQuery(READ_LOSS_REASON, row -> lossReasons.add(row.getString(1)));
         if (!lossReasons.isEmpty()) return 0;

@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * A restarted or promoted server that no client may use yet. The one row of {@code fenceq.verified_start} names the last
  * start that they could use. All calls for one instance belong in one transaction.
  *
- * @param witnessCount the clients that were writing when the database's history ended
- * @param missingWitnessCount those of them whose last commit nobody has looked for since {@code startedAt}
+ * @param missingWitnessCount the clients that were writing when the database's history ended, and whose last commit nobody has looked for since {@code startedAt}
  */
-record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnessCount) {
+record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
     /** A client was writing if its last commit is this close to the database's last. */
     static final Duration LIVENESS_WINDOW = Duration.ofSeconds(5);
 
@@ -52,7 +51,7 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
             WHERE w.id = c.id AND (w.commit_number <= c.commit_number + 2 OR c.id = ?) RETURNING w.id""";
 
     private static final String COUNT_WITNESSES = """
-            SELECT count(*), count(*) FILTER (WHERE verified_start IS DISTINCT FROM pg_postmaster_start_time())
+            SELECT count(*) FILTER (WHERE verified_start IS DISTINCT FROM pg_postmaster_start_time())
             FROM fenceq.witnesses
             WHERE committed_at > (SELECT max(committed_at) FROM fenceq.witnesses) - interval '%s s'""".formatted(LIVENESS_WINDOW.toSeconds());
 
@@ -96,8 +95,7 @@ record ServerStart(OffsetDateTime startedAt, int witnessCount, int missingWitnes
                 commits.stream().mapToLong(Witness.Commit::number).toArray(),
                 ownWitnessId);
         List<ServerStart> starts = new ArrayList<>();
-        session.executeQuery(
-                COUNT_WITNESSES, row -> starts.add(new ServerStart(startTimes.get(0), row.getInt(1), row.getInt(2))));
+        session.executeQuery(COUNT_WITNESSES, row -> starts.add(new ServerStart(startTimes.get(0), row.getInt(1))));
         return starts.get(0);
     }
 

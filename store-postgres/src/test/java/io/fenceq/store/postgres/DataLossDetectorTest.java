@@ -131,7 +131,8 @@ class DataLossDetectorTest {
         }
         standby.restart();
 
-        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+        KnownIssue.expectFailure(
+                "recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl(), stateDirectory)));
     }
 
     @Test
@@ -311,20 +312,25 @@ class DataLossDetectorTest {
     @Test
     void acceptsSynchronousStandbyThatWasDetachedBeforePromotion() throws Exception {
         detachSynchronousStandby();
-        promoteStandby(standby);
-
-        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
-        assertDoesNotThrow(() -> connectClient(getUrl()));
-    }
-
-    @Test
-    void acceptsDetachedStandbyOnceLastWitnessReturns() throws Exception {
-        detachSynchronousStandby();
         store.close();
         promoteStandby(standby);
 
-        KnownIssue.expectFailure("recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl())));
-        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+        KnownIssue.expectFailure(
+                "recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl(), stateDirectory)));
+    }
+
+    /** {@link #store} finds its last commit on the standby, and cannot know of the other client. */
+    @Test
+    void refusesDetachedStandbyThatAllListedWitnessesAccept() throws Exception {
+        detachSynchronousStandby();
+        primary.changeSetting("synchronous_standby_names", "");
+        try (BlockingStore unlistedClient = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
+            assertTakesOverAndCommits(unlistedClient, 2);
+        }
+        store.close();
+        promoteStandby(standby);
+
+        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
     }
 
     @Test
@@ -334,7 +340,7 @@ class DataLossDetectorTest {
         store.close();
         promoteStandby(standby);
 
-        clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
+        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
     }
 
     /** The state file either lags behind the database, or was backed up at the end of the archived WAL. */

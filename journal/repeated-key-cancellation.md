@@ -7,9 +7,10 @@
 **Cause.** The command selects the key's first task in each run, and did not name it.
 
 **Fix.** After an unknown outcome it names the task, and both it and the manual direct the repeat to `task cancel`. With `--yes`, it refuses if the key's history has a cancellation of the last 15 minutes; otherwise its question names the task.
-A second tester (a model) showed that a shorter retention removes that entry. So it also refuses if the named queue or the first task's has one.
-A short retention of a third queue of the group can still hide the entry.
+A second tester (a model) showed that a shorter retention removes that entry. A check of the retention did not suffice: the entry has that of the task's first queue, which may be any queue of the group.
+So the owner now records each cancellation of a current task in a row that expires after 15 minutes, and reports it as `recentlyCancelled`. The key's own row could not hold it, because it is deleted when the key becomes idle.
+With an owner of 0.4.0, the command still checks the retention of the named queue and the first task's.
 
-**Cost.** A script that cancels several tasks of one key, or any in a queue with a short retention, must name them.
+**Cost.** A script that cancels several tasks of one key must name them. One more read for a key's status; one read and one row for a cancellation.
 
-**Test.** `IncompleteCommandTest.cancelsNoSuccessorIfAKeysCancellationIsRepeated`.
+**Test.** `IncompleteCommandTest.cancelsNoSuccessorIfAKeysCancellationIsRepeated` and `cancelsNoSuccessorIfTheHistoryOfAKeysCancellationHasExpired`; `RepairTest.reportsAKeysCancellationFor15MinutesWhateverTheRetention`.

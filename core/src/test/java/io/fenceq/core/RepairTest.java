@@ -4,6 +4,7 @@ import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
 import static io.fenceq.protocol.v1.ErrorCode.STALE_ATTEMPT;
 import static io.fenceq.protocol.v1.ErrorCode.TASK_STATE_CONFLICT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.protocol.v1.LeasedTask;
@@ -35,6 +36,33 @@ class RepairTest {
         broker.assertFails(STALE_ATTEMPT, "complete_task {receipt: '" + leased.getReceipt() + "'}");
         broker.advanceMillis(31_000);
         assertEquals(List.of("a-2"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RELEASE_SUCCESSORS", "CANCEL_SUCCESSORS"})
+    void reportsAKeysCancellationFor15MinutesWhateverTheRetention(String successors) {
+        broker.createQueue("fees", "task_key_retention_millis: 10000");
+        broker.createQueue("q", "");
+        broker.enqueueTasks("fees", "a", "fee", "waiting");
+        String cancellation = "repair_task {queue: 'fees' action: CANCEL successors: " + successors;
+        broker.call(cancellation + " task_key: 'waiting'}");
+        assertFalse(isRecentlyCancelled("a"));
+        broker.enqueueTasks("q", "a", "payout");
+        broker.call(cancellation + " task_key: 'fee'}");
+        broker.restart();
+        broker.advanceMillis(890_000);
+        broker.enqueueTasks("q", "a", "later");
+
+        assertTrue(isRecentlyCancelled("a"));
+        assertFalse(isRecentlyCancelled("b"));
+        broker.advanceMillis(20_000);
+        assertFalse(isRecentlyCancelled("a"));
+    }
+
+    private boolean isRecentlyCancelled(String orderingKey) {
+        return broker.call("get_ordering_key {queue: 'q' ordering_key: '" + orderingKey + "'}")
+                .getGetOrderingKey()
+                .getRecentlyCancelled();
     }
 
     @Test

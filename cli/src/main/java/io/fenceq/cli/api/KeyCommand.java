@@ -69,15 +69,15 @@ public final class KeyCommand {
         @Mixin
         RepairOptions options = new RepairOptions();
 
-        /** Returns false, after printing why, if {@code task} must not be repaired. */
-        boolean checkSelection(TaskStatus task) {
+        /** Returns false, after printing why, if the current task of {@code key} must not be repaired. */
+        boolean checkSelection(OrderingKey key) {
             return true;
         }
 
         final ExitStatus repairFirstTask(RepairTaskRequest.Builder repair) throws IOException {
             OrderingKey key = fetchKey(this, queue, orderingKey, 1);
             if (key.hasCurrentTask()) {
-                return checkSelection(key.getCurrentTask())
+                return checkSelection(key)
                         ? options.repairTask(this, key.getCurrentTask(), repair)
                         : ExitStatus.CONFLICT;
             }
@@ -119,9 +119,15 @@ public final class KeyCommand {
 
         /** Without a question that names the task, a repeat of the command would cancel a successor that it has released. */
         @Override
-        boolean checkSelection(TaskStatus task) {
+        boolean checkSelection(OrderingKey key) {
             if (!options.confirmation.isGiven || options.isDryRun) return true;
-            if (!Stream.of(queue, task.getQueue()).distinct().allMatch(name -> checkRetention(name, task)))
+            TaskStatus task = key.getCurrentTask();
+            if (key.getRecentlyCancelled()) {
+                printRefusal("a task of orderingKey=" + orderingKey + " has already been cancelled", task);
+                return false;
+            }
+            if (!key.hasRecentlyCancelled()
+                    && !Stream.of(queue, task.getQueue()).distinct().allMatch(name -> checkRetention(name, task)))
                 return false;
             var query = ListKeyHistoryRequest.newBuilder()
                     .setQueue(queue)
@@ -141,7 +147,7 @@ public final class KeyCommand {
             return true;
         }
 
-        /** The key's history ends with the retention, so it may not show an earlier run of the command. */
+        /** An owner of 0.4.0 has only the key's history, which ends with the retention and may not show an earlier run. */
         private boolean checkRetention(String queueName, TaskStatus task) {
             long retentionMillis = sendRequest(Request.newBuilder()
                             .setGetQueue(GetQueueRequest.newBuilder().setQueue(queueName)))

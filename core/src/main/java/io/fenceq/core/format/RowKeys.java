@@ -34,6 +34,7 @@ import java.util.Arrays;
  * deduplication/{digest}             DeduplicationRecord; the digest is of the queue ID and the deduplication ID,
  *                                    or of the inverted queue ID and the task key of a discarded enqueue
  * change/{changeId}                  ChangeRecord
+ * change/{digest}                    DeduplicationRecord of an ordering key's latest cancellation; the digest is the key's
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
  * bucket/{queueId}                   BucketRecord of a rate limit, in the shard of the first partition
  * catalog                            CatalogRecord
@@ -167,6 +168,10 @@ public final class RowKeys {
 
     public static ByteString forChange(ByteString changeId) {
         return ByteString.copyFrom(forTable(CHANGE)).concat(changeId);
+    }
+
+    public static ByteString forKeyCancellation(ByteString keyRow) {
+        return forChange(keyRow.substring(1));
     }
 
     public static byte getStateTable(TaskState state) {

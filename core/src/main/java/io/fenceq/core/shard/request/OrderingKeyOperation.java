@@ -12,6 +12,7 @@ import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.ChangeRow;
+import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
@@ -57,6 +58,7 @@ final class OrderingKeyOperation extends RequestOperation {
     }
 
     private void describeKey(KeyRow key, GetOrderingKeyRequest query) {
+        DeduplicationRow cancellation = requireDeduplication(RowKeys.forKeyCancellation(key.key));
         long afterTaskId = Math.max(Paging.parseTaskId(query.getPageToken()), key.record.getCurrentTaskId());
         ReadResult.Rows page = requireScan(
                 RowKeys.forSuccessor(key.key, afterTaskId + 1),
@@ -70,6 +72,7 @@ final class OrderingKeyOperation extends RequestOperation {
         OrderingKey.Builder result = OrderingKey.newBuilder()
                 .setStatus(getStatus(current))
                 .setPaused(key.record.getIsPaused())
+                .setRecentlyCancelled(cancellation.isWindowOpen())
                 .setSuccessorCount(key.record.getSuccessorCount());
         if (current != null) result.setCurrentTask(TaskViews.createStatus(this, current));
         for (TaskRow successor : successors) {

@@ -10,6 +10,7 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -19,6 +20,7 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -28,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** An operator's retry, cancellation, redrive or rescheduling of one task. */
 final class RepairOperation extends TaskKeyOperation {
     private static final int MAX_CANCELLED_SUCCESSORS = 1_000;
+
+    /** See OrderingKey.recently_cancelled. */
+    private static final long CANCELLATION_WINDOW_MILLIS =
+            Duration.ofMinutes(15).toMillis();
 
     private final RepairTaskRequest repair;
     private long scannedSuccessorVersion = -1;
@@ -127,14 +133,27 @@ final class RepairOperation extends TaskKeyOperation {
 
     /** Returns false if the operation waits or has failed. */
     private boolean cancelTask(TaskRow task) {
+        DeduplicationRow cancellation = requireKeyCancellation(task);
+        if (isWaiting()) return false;
         boolean includesSuccessors = task.hasOrderingKey()
                 && !task.isScheduled()
                 && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS;
         boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
-        if (canCancel)
-            shard.lifecycle.cancelTask(
-                    task, repair.getReason(), request.getCaller().getName());
-        return canCancel;
+        if (!canCancel) return false;
+        if (cancellation != null) cancellation.openWindow(task, CANCELLATION_WINDOW_MILLIS);
+        shard.lifecycle.cancelTask(task, repair.getReason(), request.getCaller().getName());
+        return true;
+    }
+
+    /** Returns null in a repair by filter, and unless {@code task} is the current task of an ordering key. */
+    private @Nullable DeduplicationRow requireKeyCancellation(TaskRow task) {
+        boolean isCurrent = task.hasOrderingKey()
+                && !task.record.isSuccessor
+                && !task.isScheduled()
+                && task.getState() != TaskState.DEAD_LETTERED;
+        return isCurrent && !request.hasSelection()
+                ? requireDeduplication(RowKeys.forKeyCancellation(task.record.keyRow))
+                : null;
     }
 
     /** The successors of a dead-lettered task are all unfinished tasks of its key, which it held until it failed. */

@@ -343,8 +343,9 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public void initializeCluster() {
-            consensus.initializeCluster();
+        public boolean initializeCluster() {
+            if (!isInitialized()) consensus.initializeCluster();
+            return isInitialized() && !consensus.isInitializing();
         }
 
         @Override

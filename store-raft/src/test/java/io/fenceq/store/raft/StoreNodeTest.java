@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -133,13 +134,7 @@ class StoreNodeTest {
             BlockingStore store = connectAndAcquire(cluster);
             var syncDelayMillis = new AtomicInteger();
             cluster.stopNode("store-0");
-            cluster.startNode("store-0", new Disk() {
-                @Override
-                public void syncFile(FileChannel file) throws IOException {
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(syncDelayMillis.get()));
-                    super.syncFile(file);
-                }
-            });
+            cluster.startNode("store-0", createSlowDisk(syncDelayMillis::get));
             var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
             while (!admin.findLeaderName(cluster.getAddresses(), 0, TIMEOUT).equals("store-0")) commitRows(store, 1);
 
@@ -320,6 +315,20 @@ class StoreNodeTest {
     }
 
     @Test
+    void toleratesLossOfFirstNodeAsSoonAsInitializationReturns() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startNode("store-0");
+            for (String name : List.of("store-1", "store-2")) cluster.startNode(name, createSlowDisk(() -> 200));
+            new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .initializeCluster(cluster.getAddresses().get(0), TIMEOUT);
+
+            cluster.stopNode("store-0");
+
+            commitRows(connectAndAcquire(cluster), 1);
+        }
+    }
+
+    @Test
     void refusesInitializationWhileANodeIsMissing() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             cluster.startNode("store-0");
@@ -363,6 +372,16 @@ class StoreNodeTest {
         Path path = directory.resolve("data");
         DataDirectory.lock(path, StoreNodeOptions.NO_DISK_QUOTA).close();
         assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(path)));
+    }
+
+    private static Disk createSlowDisk(IntSupplier syncDelayMillis) {
+        return new Disk() {
+            @Override
+            public void syncFile(FileChannel file) throws IOException {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(syncDelayMillis.getAsInt()));
+                super.syncFile(file);
+            }
+        };
     }
 
     private static void assertStartFails(StoreNodeOptions.Builder options, String expectedText) {

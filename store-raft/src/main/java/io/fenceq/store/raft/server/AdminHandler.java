@@ -40,11 +40,11 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
             case Messages.LIST_KNOWN_ADDRESSES ->
                 connection.send(Lists.writeStrings(startResult(requestId), host.getKnownAddresses()));
             case Messages.INITIALIZE_CLUSTER -> {
-                if (!host.isInitialized()) host.initializeCluster();
-                if (host.isInitialized())
+                boolean isComplete = host.initializeCluster();
+                if (isComplete)
                     startAuditRecord(connection, "initializeCluster", null).log("Operator action");
                 connection.send(
-                        host.isInitialized()
+                        isComplete
                                 ? startResult(requestId)
                                 : Messages.encodeRetry(
                                         requestId, "initialization needs every store node running and empty"));

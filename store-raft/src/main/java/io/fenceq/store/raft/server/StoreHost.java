@@ -44,8 +44,8 @@ public interface StoreHost {
     /** Returns why this node gives up its leadership as slow, or an empty string. */
     String getSlowReason();
 
-    /** Starts to create the cluster, unless it exists. */
-    void initializeCluster();
+    /** Starts to create the cluster, unless it exists. Returns whether its creation is complete. */
+    boolean initializeCluster();
 
     CompletableFuture<Void> changeReplicas(Set<String> addedNames, Set<String> removedNames);
 

@@ -230,7 +230,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
-    public void initializeCluster() {
+    public boolean initializeCluster() {
         throw new UnsupportedOperationException();
     }
 

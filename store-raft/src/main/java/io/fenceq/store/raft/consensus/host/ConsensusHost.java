@@ -131,6 +131,11 @@ public final class ConsensusHost<R> implements AutoCloseable {
         identity.requestInitialization();
     }
 
+    /** Returns true from {@link #initializeCluster} until every member may vote. Until then, the cluster needs every node. */
+    public boolean isInitializing() {
+        return groups.stream().anyMatch(RaftGroup::isInitializing);
+    }
+
     /**
      * Describes each group in which this replica waits because a majority has lost its data. If {@code isLossAccepted},
      * those groups continue from the longest remaining log. The acceptance does not extend to a later loss.

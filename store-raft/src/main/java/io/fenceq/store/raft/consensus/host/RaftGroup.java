@@ -91,6 +91,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private volatile CatchUpStatus catchUpStatus = CatchUpStatus.BEHIND;
     private volatile @Nullable Running running;
     private volatile boolean isHalted;
+
+    private volatile boolean hasSeenAllMembersIntact;
     private CompletableFuture<?> nodeStart = CompletableFuture.completedFuture(null);
     private @Nullable Future<?> ticker;
     private boolean isSavingCommittedEntry;
@@ -153,6 +155,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 current.leaderPlacement().onTick(slowNodeSource.get());
                 current.memberChanges().onTick(isLeader());
                 saveCommittedEntry();
+                if (isInitializing()) hasSeenAllMembersIntact = recovery.areAllMembersIntact();
             }
         };
         tick.runOrReport("Maintaining group " + context.group(), context.onFatalError());
@@ -359,6 +362,10 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         List<String> members = getMembers();
         return done.index.thenCompose(
                 index -> checksums.collectChecksums(index, context.getNodeName(), members, network));
+    }
+
+    boolean isInitializing() {
+        return context.identity().isInitializationRequested() && !hasSeenAllMembersIntact;
     }
 
     @Nullable

@@ -87,6 +87,10 @@ public final class NodeIdentity {
         isInitializationRequested = true;
     }
 
+    public boolean isInitializationRequested() {
+        return isInitializationRequested;
+    }
+
     public boolean hasCluster() {
         return record.hasCluster();
     }

@@ -117,6 +117,10 @@ public final class Recovery {
         return votes != null && votes.isIntact();
     }
 
+    public boolean areAllMembersIntact() {
+        return isIntact() && streamIntactMembers().count() == getMembers().size() - 1;
+    }
+
     /** Returns what remains if a majority is lost, and otherwise does nothing. May be called on any thread. */
     @Nullable
     public String recoverMajority(boolean acceptsLoss) {

@@ -31,10 +31,17 @@ after(async () => {
   cluster?.stop();
 });
 
+/** Repeats a request that has failed with a retryable problem, in whole or in part, as the API requires of a client. */
 async function callApi(method, path, data) {
-  const response = await api.fetch(`/v1/${path}`, { method, data });
-  assert.ok(response.ok(), await response.text());
-  return response.json();
+  const deadlineMillis = performance.now() + TIMEOUT_MILLIS;
+  for (;;) {
+    const response = await api.fetch(`/v1/${path}`, { method, data });
+    const body = await response.json();
+    const problem = response.ok() ? body.results?.find((result) => result.problem)?.problem : body;
+    if (problem === undefined) return body;
+    assert.ok(problem.retryable && performance.now() < deadlineMillis, JSON.stringify(problem));
+    await sleep(100);
+  }
 }
 
 /** Creates a queue in which the first task of `orderingKey` is blocked. */
@@ -160,6 +167,19 @@ test("finds a stuck account, shows the blocking task and retries it", async () =
     [task.state, task.history.at(-1).actor, task.history.at(-1).detail],
     ["ready", "admin", "issuer is back"],
   );
+});
+
+test("repeats a search that has timed out", async () => {
+  await callApi("PUT", "queues/delayed-search", { orderingGroup: "delayed-search" });
+  await usePage(cluster.adminToken, async (page) => {
+    const json = { code: "UNAVAILABLE", detail: "no owner of shard 7 answered in time" };
+    const response = { status: 503, contentType: "application/problem+json", json };
+    await page.route("**/v1/search*", (route) => route.fulfill(response));
+    await searchText(page, "delayed-search");
+    await page.getByRole("alert").getByText(json.detail).waitFor();
+    await page.unrouteAll({ behavior: "wait" });
+    await page.getByRole("button", { name: "Pause queue" }).waitFor();
+  });
 });
 
 test("cancels only after a choice for the successors, and pauses a key", async () => {

@@ -13,6 +13,7 @@ import { renderKey, renderTask } from "./task-pages.js";
 const REFRESH_MILLIS = 2_000;
 /** Longer than a refresh that waits for a silent broker. */
 const STALE_MILLIS = 8_000;
+const RETRYABLE_CODES = ["OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"];
 const RENDERERS_BY_PAGE = new Map([
   ["", renderOverview],
   ["queues", renderQueues],
@@ -77,8 +78,8 @@ async function loadPage(isRefresh) {
   } else {
     markStale(formatFailure(failure));
   }
-  // A search reads every shard, so it runs only on request.
-  if (page === "search") return;
+  // A search reads every shard, so it is repeated only after a retryable failure.
+  if (page === "search" && !RETRYABLE_CODES.includes(failure?.code)) return;
   scheduleRefresh();
   if (failure === undefined) staleTimer = setTimeout(() => markStale("No refresh has succeeded since."), STALE_MILLIS);
 }

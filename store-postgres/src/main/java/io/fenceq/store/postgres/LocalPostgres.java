@@ -5,7 +5,9 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +53,8 @@ public final class LocalPostgres implements AutoCloseable {
 
     private final Path directory = Files.createTempDirectory("fenceq-postgres-");
     private final boolean isRoot = Files.getAttribute(directory, "unix:uid").equals(0);
-    private final int port = findFreePort();
+    private final DatagramSocket portReservation = reservePort();
+    private final int port = portReservation.getLocalPort();
     private final Thread shutdownHook = new Thread(this::destroyServer, "local-postgres-cleanup");
     private @Nullable Process process;
 
@@ -201,6 +204,7 @@ public final class LocalPostgres implements AutoCloseable {
 
     private synchronized void destroyServer() {
         kill();
+        portReservation.close();
         try {
             deleteDirectory(directory);
         } catch (IOException e) {
@@ -244,12 +248,20 @@ public final class LocalPostgres implements AutoCloseable {
         if (Files.exists(path)) MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    private static int findFreePort() throws IOException {
+    /**
+     * Binds the UDP port with the number of a free TCP port. The TCP port is unbound before the server's start and after a
+     * kill, and only this socket keeps other instances, in any process, from selecting it.
+     */
+    private static DatagramSocket reservePort() throws IOException {
         for (int attempt = 1; ; attempt++) {
             int candidate = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
-            try (ServerSocket socket = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+            var reservation = new DatagramSocket(/* bindaddr= */ null);
+            try {
+                reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), candidate));
+                new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress()).close();
+                return reservation;
             } catch (IOException e) {
+                reservation.close();
                 if (attempt == MAX_PORT_ATTEMPTS) throw e;
             }
         }

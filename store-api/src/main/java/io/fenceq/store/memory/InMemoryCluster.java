@@ -22,11 +22,18 @@ import java.util.function.Consumer;
 public final class InMemoryCluster {
     private static final Duration MEMBER_TIMEOUT = Duration.ofMillis(1500);
 
+    /** A longer time without any heartbeat is a pause of the whole process, which must remove no member. */
+    private static final Duration MAX_HEARTBEAT_GAP = Duration.ofMillis(400);
+
     private final StoreLayout layout;
     private final InMemoryState state = new InMemoryState();
     private final List<Connection> connections = new ArrayList<>();
     private final Map<String, Registration> registrationsByName = new TreeMap<>();
     private MembershipView view = new MembershipView(1, List.of());
+    private long lastHeartbeatNanos = System.nanoTime();
+
+    /** The clock of the registrations, which excludes the pauses of the process. */
+    private long activeNanos;
 
     public InMemoryCluster(int shardCount) {
         layout = new StoreLayout(1, 1, Collections.nCopies(shardCount, 0));
@@ -52,10 +59,12 @@ public final class InMemoryCluster {
 
     private synchronized MembershipView registerMember(Member member, Connection connection) {
         long nowNanos = System.nanoTime();
+        activeNanos += Math.min(nowNanos - lastHeartbeatNanos, MAX_HEARTBEAT_GAP.toNanos());
+        lastHeartbeatNanos = nowNanos;
         if (!connection.hasSentHeartbeat || !view.hasOtherIncarnation(member))
-            registrationsByName.put(member.name(), new Registration(member, connection, nowNanos));
+            registrationsByName.put(member.name(), new Registration(member, connection, activeNanos));
         connection.hasSentHeartbeat = true;
-        registrationsByName.values().removeIf(other -> nowNanos - other.heartbeatNanos() > MEMBER_TIMEOUT.toNanos());
+        registrationsByName.values().removeIf(other -> activeNanos - other.heartbeatNanos() > MEMBER_TIMEOUT.toNanos());
         publishView();
         return view;
     }

@@ -15,6 +15,7 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.LoopbackPorts;
@@ -196,12 +197,7 @@ class ReplicaSetsTest {
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
     }
 
-    private WriteResult acquireShard(Store store, int shard, long owner) throws Exception {
-        var result = new CompletableFuture<WriteResult>();
-        clientLoop.execute(() -> store.write(
-                store.getLayout().getGroup(shard),
-                List.of(new WriteOperation.AcquireLease(shard, owner, 0, "test", 1)),
-                results -> result.complete(results.get(0))));
-        return result.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    private WriteResult acquireShard(Store store, int shard, long owner) {
+        return new BlockingStore(store, clientLoop).write(new WriteOperation.AcquireLease(shard, owner, 0, "test", 1));
     }
 }

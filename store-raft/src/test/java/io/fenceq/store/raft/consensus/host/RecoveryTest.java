@@ -2,6 +2,7 @@ package io.fenceq.store.raft.consensus.host;
 
 import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
 import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -134,6 +135,11 @@ final class RecoveryTest {
 
             TestReplica returned = cluster.startReplica("b");
             assertNever("b serves", () -> returned.getLog().canServeReads());
+            Path voteFile = cluster.getLogDirectory("b").resolveSibling("vote");
+            waitUntil(
+                    "b has saved the suspicion",
+                    () -> !assertDoesNotThrow(() -> Disk.readRecord(voteFile, VoteRecord.parser()))
+                            .getIsIntact());
             cluster.crashReplica("a");
             cluster.startReplica("c");
             assertNever("b or c leads", () -> cluster.findLeader().isPresent());

@@ -8,9 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** In a refused database, heartbeats since the server's start do not count. A missing commit is recorded as a loss under any URL, if the database has an earlier commit of the same process.
 
-**What remains, and why.** A process that started after the copy was made has no commit in it. Under another URL, its file and the database are the same as after a trial run on a copy,
-which must neither stop the original cluster nor backdate its backups. So only the brokers with that file refuse.
+A process that started after the copy was made has no commit in it; see [old-copy-under-another-url.md](old-copy-under-another-url.md).
 
 **Cost.** A trial run that shares the state directory of the original's brokers gets its copy refused permanently.
 
-**Test.** In `WitnessTest`: `exportsNoHeartbeatTimeAfterLoss` and `recordsLossOfEarlierCopyUnderAnotherUrl`. `recordsLossOfUnlistedWitnessUnderAnotherUrl` is the expected failure for what remains.
+**Test.** In `WitnessTest`: `exportsNoHeartbeatTimeAfterLoss` and `recordsLossOfEarlierCopyUnderAnotherUrl`.

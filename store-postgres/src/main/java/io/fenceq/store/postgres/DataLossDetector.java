@@ -149,11 +149,13 @@ final class DataLossDetector implements AutoCloseable {
         if (files != null) commits.addAll(files.readCommits(true));
         List<Witness.Commit> otherCommits = files == null ? List.of() : files.readCommits(false);
         // A client that has a row here has written to this database, whatever its URL was.
-        List<Witness.Commit> unknownCommits = Witness.findCommitsWithoutRow(session, otherCommits);
+        List<Witness.Commit> unknownCommits =
+                Outages.findCommitsOfConcurrentCopies(session, Witness.findCommitsWithoutRow(session, otherCommits));
         commits.addAll(otherCommits);
         commits.removeAll(unknownCommits);
-        if (!Witness.findMissingCommits(session, commits).isEmpty()) {
-            ServerStart.recordLossTime(session);
+        List<Witness.Commit> missingCommits = Witness.findMissingCommits(session, commits);
+        if (!missingCommits.isEmpty()) {
+            Outages.recordLossTime(session, missingCommits);
             session.executeQuery(RECORD_LOSS, row -> {}, "it lacks commits that a broker has seen");
         }
         throwOnLoss(session, READ_LOSS_REASON);
@@ -166,6 +168,7 @@ final class DataLossDetector implements AutoCloseable {
                     + " of its clients have yet to check it for lost commits; waiting for at most "
                     + WITNESS_TIMEOUT.toSeconds() + " s");
         }
+        witness.setVerificationMicros(ServerStart.readVerificationMicros(session));
         throwOnLoss(session, READ_LOSS_REASON);
     }
 

@@ -63,6 +63,7 @@ final class Schema {
             if (!hasTable(statement, "timeline")) DataLossDetector.createTable(statement);
             if (!hasTable(statement, "witnesses")) Witness.createTable(statement);
             if (!hasTable(statement, "verified_start")) ServerStart.createTable(statement);
+            if (!hasTable(statement, "outages")) Outages.createTable(statement);
         }
         connection.commit();
         connection.setAutoCommit(true);

@@ -20,14 +20,11 @@ record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
     static final Duration LIVENESS_WINDOW = Duration.ofSeconds(5);
 
     /** Every commit that was confirmed before this time precedes a stored one in the WAL. */
-    private static final String LAST_COMMIT_TIME =
+    static final String LAST_COMMIT_TIME =
             "coalesce((SELECT max(committed_at) FROM fenceq.witnesses), (SELECT verified_at FROM fenceq.verified_start))";
 
-    /** Once a start is verified, the last commit can follow the lost ones, unless an earlier verdict has prevented that. */
-    private static final String RECORD_LOSS_TIME =
-            """
-            UPDATE fenceq.verified_start SET lost_after = preceding_commit_at
-            WHERE lost_after IS NULL AND started_at = pg_postmaster_start_time() AND %s""".formatted(DataLossDetector.HAS_NO_LOSS) + DataLossDetector.COMMIT_LOCALLY;
+    private static final String READ_VERIFICATION_MICROS =
+            "SELECT (1e6 * extract(epoch FROM verified_at))::bigint FROM fenceq.verified_start";
 
     /** Brokers of 0.4.0 record only the times of their heartbeats, and continue them after a loss. */
     private static final String READ_END_OF_HISTORY = """
@@ -69,16 +66,15 @@ record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
             FROM raised RETURNING shard""".formatted(LAST_COMMIT_TIME);
 
     private static final String RECORD_VERIFICATION = """
-            WITH cleared AS (UPDATE fenceq.witnesses SET committed_at = NULL WHERE committed_at IS NOT NULL)
-            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = clock_timestamp(),
-              preceding_commit_at = %s
-            RETURNING started_at""".formatted(LAST_COMMIT_TIME);
+            WITH cleared AS (UPDATE fenceq.witnesses SET committed_at = NULL WHERE committed_at IS NOT NULL), %s
+            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = ended_at FROM outage
+            RETURNING started_at""".formatted(Outages.RECORD_OUTAGE);
 
     /** No migration, for the reason given at {@link DataLossDetector#createTable}. */
     static void createTable(Statement statement) throws SQLException {
         statement.execute("CREATE TABLE fenceq.verified_start AS"
                 + " SELECT pg_postmaster_start_time() AS started_at, clock_timestamp() AS verified_at,"
-                + " clock_timestamp() AS preceding_commit_at, NULL::timestamptz AS lost_after");
+                + " NULL::timestamptz AS lost_after");
         statement.execute("ALTER TABLE fenceq.verified_start REPLICA IDENTITY FULL");
     }
 
@@ -99,9 +95,11 @@ record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
         return starts.get(0);
     }
 
-    /** Call when a commit is found missing. */
-    static void recordLossTime(Session session) throws SQLException {
-        session.executeQuery(RECORD_LOSS_TIME, row -> {});
+    /** Returns when the last start was verified, by the server's clock. That identifies it in all later copies too. */
+    static long readVerificationMicros(Session session) throws SQLException {
+        long[] micros = {0};
+        session.executeQuery(READ_VERIFICATION_MICROS, row -> micros[0] = row.getLong(1));
+        return micros[0];
     }
 
     /** Returns the Unix time, by the server's clock, up to which the database has all confirmed commits. */

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * other client raises, so a database that lacks a confirmed statement shows that permanently.
  */
 final class Witness {
-    /** Common table expressions of every write statement. Their parameters are the fields of a {@link Commit}. */
+    /** Common table expressions of every write statement. Their parameters are the ID and number of a {@link Commit}. */
     static final String RECORD_COMMIT = """
             witness AS (
               SELECT *, clock_timestamp() AS committed_at FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
@@ -28,21 +28,25 @@ final class Witness {
             )""".formatted(LatestRowQuery.formatSubquery("fenceq.witnesses", "id", "n.id"));
 
     private static final String READ_MISSING_COMMITS = """
-            SELECT * FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+            SELECT ordinality FROM unnest(?::bigint[], ?::bigint[]) WITH ORDINALITY c(id, commit_number)
             WHERE commit_number > coalesce((SELECT commit_number FROM fenceq.witnesses WHERE id = c.id), 0)""";
 
     private static final String READ_COMMITS_WITHOUT_ROW = """
-            SELECT * FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+            SELECT ordinality FROM unnest(?::bigint[], ?::bigint[]) WITH ORDINALITY c(id, commit_number)
             WHERE NOT EXISTS (SELECT FROM fenceq.witnesses WHERE id = c.id)""";
 
-    /** {@code number} is 0 for a client without a commit. */
-    record Commit(long witnessId, long number) {}
+    /**
+     * @param number 0 for a client without a commit
+     * @param verificationMicros {@link ServerStart#readVerificationMicros} of the server that confirmed the commit
+     */
+    record Commit(long witnessId, long number, long verificationMicros) {}
 
     private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     private final Consumer<Commit> commitListener;
-    private volatile long confirmedNumber;
+    private volatile Commit lastCommit = new Commit(id, 0, 0);
+    private volatile long verificationMicros;
     // The writer's thread only.
-    private long sentNumber;
+    private Commit sentCommit = lastCommit;
 
     Witness(Consumer<Commit> commitListener) {
         this.commitListener = commitListener;
@@ -74,25 +78,31 @@ final class Witness {
         List<Commit> missingCommits = new ArrayList<>();
         session.executeQuery(
                 query,
-                row -> missingCommits.add(new Commit(row.getLong(1), row.getLong(2))),
+                row -> missingCommits.add(commits.get(row.getInt(1) - 1)),
                 Columns.toParameters(toColumns(commits)));
         return missingCommits;
     }
 
+    /** Call for each new session. Thread safe. */
+    void setVerificationMicros(long micros) {
+        verificationMicros = micros;
+    }
+
     /** Returns the parameters of the next {@link #RECORD_COMMIT}. */
     Columns startCommit() {
-        return toColumns(List.of(new Commit(id, ++sentNumber)));
+        sentCommit = new Commit(id, sentCommit.number() + 1, verificationMicros);
+        return toColumns(List.of(sentCommit));
     }
 
     /** The last started commit has succeeded, also on the synchronous standbys. */
     void confirmCommit() {
-        confirmedNumber = sentNumber;
+        lastCommit = sentCommit;
         commitListener.accept(getLastCommit());
     }
 
     /** Thread safe. */
     Commit getLastCommit() {
-        return new Commit(id, confirmedNumber);
+        return lastCommit;
     }
 
     private static Columns toColumns(List<Commit> commits) {

@@ -29,11 +29,12 @@ import org.slf4j.LoggerFactory;
  * Keeps the last commit of each {@link Witness} of one cluster on the broker's machine, where it outlasts both the process
  * and a rollback of the database. A missing, outdated or damaged file only weakens the detection of a loss. Thread safe.
  *
- * <p>A file has the format version, a hash of the URL's hosts and database, the witness ID, the commit number and a CRC-32C.
+ * <p>A file has the format version, a hash of the URL's hosts and database, the witness ID, the commit number,
+ * the time of its server's verification and a CRC-32C.
  */
 final class WitnessFiles implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
-    private static final int FILE_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int FILE_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
     private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     /** Exceeds {@link ServerStart#LIVENESS_WINDOW}, so no server start waits for the witness of a deleted file. */
@@ -80,7 +81,7 @@ final class WitnessFiles implements AutoCloseable {
                 int version = content.getInt();
                 if (version != FORMAT_VERSION) throw new IOException(file + " has the unknown version " + version);
                 if ((content.getInt() == locationHash) == hasSameLocation)
-                    commits.add(new Witness.Commit(content.getLong(), content.getLong()));
+                    commits.add(new Witness.Commit(content.getLong(), content.getLong(), content.getLong()));
             }
         } catch (IOException e) {
             throw Schema.createRefusal("cannot read the state directory: " + e);
@@ -115,7 +116,8 @@ final class WitnessFiles implements AutoCloseable {
                 .putInt(FORMAT_VERSION)
                 .putInt(locationHash)
                 .putLong(commit.witnessId())
-                .putLong(commit.number());
+                .putLong(commit.number())
+                .putLong(commit.verificationMicros());
         content.putInt(computeChecksum(content.array()));
         boolean isSyncDue = System.nanoTime() - nextSyncNanos >= 0;
         if (isSyncDue) Files.createDirectories(directory);

@@ -23,17 +23,24 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Crashes, and starts on an earlier copy of the server's files, which the database alone cannot tell apart. */
 @RequiresPostgres
 class WitnessTest {
     /** The task IDs of lower epochs are below 2^53. */
     private static final long SMALL_ID_EPOCH_LIMIT = 1L << 33;
+
+    /** Leaves the schema of 0.4.0. */
+    private static final String DROP_TABLES_OF_UPGRADE =
+            "DROP TABLE fenceq.timeline, fenceq.witnesses, fenceq.verified_start, fenceq.outages";
 
     private final StoreClients clients = new StoreClients();
     private LocalPostgres server;
@@ -234,20 +241,65 @@ class WitnessTest {
         clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits that a broker has seen");
     }
 
-    /** The file and the database are the same as after a trial run on a copy. */
-    @Test
-    void recordsLossOfUnlistedWitnessUnderAnotherUrl(@TempDir Path laterStateDirectory) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void recordsLossOfUnlistedWitnessUnderAnotherUrl(
+            boolean restartsOriginal, boolean isWitnessLate, @TempDir Path laterStateDirectory) throws Exception {
+        String copyUrl = copy.getUrl("postgres");
         store.close();
         copyFiles();
-        try (BlockingStore laterClient = clients.connectClient(url, laterStateDirectory)) {
-            assertTakesOverAndCommits(laterClient, 1);
-        }
+        long expectedMillis = readEndOfHistoryMillis();
+        if (restartsOriginal) restartServer(server);
+        commitWithNewClient(url, laterStateDirectory, 1);
         replaceServerWithCopy();
+        if (isWitnessLate) {
+            commitWithNewClient(copyUrl, stateDirectory, 1);
+            restartServer(copy);
+            commitWithNewClient(copyUrl, stateDirectory, 2);
+        }
 
-        clients.assertRefused(copy.getUrl("postgres"), laterStateDirectory, "under another URL");
-        KnownIssue.expectFailure(
-                "the database was accepted",
-                () -> clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits"));
+        clients.assertRefused(copyUrl, laterStateDirectory, "lacks commits");
+        clients.assertRefused(copyUrl, stateDirectory, "lacks commits");
+        assertEquals(expectedMillis, readEndOfHistoryMillis());
+    }
+
+    /** The cluster moves to a copy and returns. Every file and row is the same as after a trial run on that copy. */
+    @Test
+    void knownIssueRecordsLossAfterReturnFromConcurrentCopy(@TempDir Path laterStateDirectory) throws Exception {
+        commitOnConcurrentCopy(laterStateDirectory);
+
+        clients.assertRefused(url, laterStateDirectory, "lacks commits");
+        KnownIssue.expectFailure("the database was accepted", () -> clients.assertRefused(url, null, "lacks commits"));
+    }
+
+    @Test
+    void recordsLossOfCopyFromBeforeUpgrade() throws Exception {
+        store.close();
+        copyFiles();
+        long copyMillis = System.currentTimeMillis();
+        replaceServerWithCopy();
+        executeSql(copy, DROP_TABLES_OF_UPGRADE);
+
+        clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits");
+        clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
+        assertTrue(readEndOfHistoryMillis() <= copyMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void recordsNoLossAfterTrialRunThatPrecedesRestartOrUpgrade(boolean isUpgrade, @TempDir Path trialStateDirectory)
+            throws Exception {
+        commitOnConcurrentCopy(trialStateDirectory);
+        store.write(createCommit(1, "kept"));
+        store.close();
+        if (isUpgrade) executeSql(server, DROP_TABLES_OF_UPGRADE);
+        else restartServer(server);
+
+        // The first refusal precedes the verification of the server's start, and the second follows it.
+        for (int sequence = 2; sequence <= 3; sequence++) {
+            clients.assertRefused(url, trialStateDirectory, "under another URL");
+            commitWithNewClient(url, isUpgrade ? null : stateDirectory, sequence);
+        }
     }
 
     @Test
@@ -260,6 +312,25 @@ class WitnessTest {
                 assertThrows(IOException.class, this::readEndOfHistoryMillis).getMessage();
         assertTrue(message.contains("two of its servers are primaries"), message);
         assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 2);
+    }
+
+    private void commitOnConcurrentCopy(Path clientStateDirectory) throws Exception {
+        copyFiles();
+        copy.restart();
+        commitWithNewClient(copy.getUrl("postgres"), clientStateDirectory, 1);
+        copy.kill();
+    }
+
+    private void commitWithNewClient(String clientUrl, @Nullable Path clientStateDirectory, int sequence)
+            throws Exception {
+        try (BlockingStore client = clients.connectClient(clientUrl, clientStateDirectory)) {
+            assertTakesOverAndCommits(client, sequence);
+        }
+    }
+
+    private static void restartServer(LocalPostgres runningServer) throws Exception {
+        runningServer.kill();
+        runningServer.restart();
     }
 
     private long readEndOfHistoryMillis() throws IOException {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Counters that let a peer prove, also after its own restart, that this replica's disk is outdated.
@@ -19,6 +20,9 @@ import java.util.Set;
 public final class Generations {
     /** Exceeds the advances of a lost disk that no answering peer has saved. */
     private static final long REPLACEMENT_INCREMENT = 1_000_000;
+
+    /** A wrong clock must not make a generation overflow. */
+    private static final long MAX_CLOCK_GENERATION = Long.MAX_VALUE / 2;
 
     public interface Writer {
         /** Calls {@code onSaved} on the caller's thread once {@code record} is durable. */
@@ -84,7 +88,9 @@ public final class Generations {
     void raiseMinGeneration(long wallClockMillis) {
         long maxGeneration =
                 acknowledgedGenerationByPeer.values().stream().reduce(pendingRecord.getMinGeneration(), Math::max);
-        pendingRecord.setMinGeneration(Math.max(wallClockMillis, maxGeneration + REPLACEMENT_INCREMENT));
+        // In nanoseconds, the clock also overtakes the increments of the calls that a rollback has lost.
+        long clockGeneration = Math.min(TimeUnit.MILLISECONDS.toNanos(wallClockMillis), MAX_CLOCK_GENERATION);
+        pendingRecord.setMinGeneration(Math.max(clockGeneration, maxGeneration + REPLACEMENT_INCREMENT));
         savePendingRecord();
     }
 

@@ -9,6 +9,6 @@ When the third one's former disk returned, the other two exited, and the store w
 
 Ignoring the evidence of every replaced disk was rejected. That disk's log could then win an election, or share terms with different entries, and without the command its evidence is true.
 
-**Cost.** Up to one election per replica and group during the command. One more byte in the request, which 0.4.0 ignores.
+**Cost.** Up to one election per replica and group during the command.
 
 **Test.** `ReplicaIntegrityTest.replacesTheDataOfALostDiskThatReturnsAfterAnAcceptedRollback`.

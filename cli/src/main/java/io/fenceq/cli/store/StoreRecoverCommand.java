@@ -74,8 +74,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
 
         // Any replica can become the leader, so all of them refuse brokers before the first one resumes.
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ true, TIMEOUT);
-        for (String address : addresses)
-            admin.recoverMajority(address, /* isLossAccepted= */ true, hasOutdatedCopies, TIMEOUT);
+        for (String address : addresses) admin.recoverMajority(address, /* isLossAccepted= */ true, TIMEOUT);
         System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
         DataLossWriter.markShards(cluster, tls.loadSecurity());
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);

@@ -73,17 +73,11 @@ public final class StoreAdmin {
     /** Describes each group of the node that has lost its majority, and lets those continue if {@code isLossAccepted}. */
     public List<String> recoverMajority(String address, boolean isLossAccepted, Duration timeout)
             throws IOException, InterruptedException {
-        return recoverMajority(address, isLossAccepted, /* isRolledBack= */ false, timeout);
-    }
-
-    /** If {@code isRolledBack}, the accepted loss includes a rollback that the replicas have not detected. */
-    public List<String> recoverMajority(String address, boolean isLossAccepted, boolean isRolledBack, Duration timeout)
-            throws IOException, InterruptedException {
         return callNode(
                 address,
                 new Request<>(
                         Messages.RECOVER_MAJORITY,
-                        body -> body.writeBoolean(isLossAccepted).writeBoolean(isRolledBack),
+                        body -> body.writeBoolean(isLossAccepted),
                         Lists::readStrings,
                         timeout),
                 timeout);

@@ -50,10 +50,7 @@ public final class Messages {
     /** Request: a group index (4 bytes), an export ID (8), a shard (4) and the first key. The reply is an ExportChunk. */
     public static final byte READ_EXPORT = 11;
 
-    /**
-     * Request: whether to accept data loss (1 byte), and from 0.4.1 on whether that includes an undetected rollback (1 byte).
-     * The reply describes each group that waits for the acceptance (strings).
-     */
+    /** Request: whether to accept data loss (1 byte). The reply describes each group that waits for that (strings). */
     public static final byte RECOVER_MAJORITY = 12;
 
     /** Request. The reply tells whether the node refuses brokers' reads and writes until a recovery ends (1 byte). */

@@ -86,9 +86,9 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
                         "accepting a loss requires the recovery lock; use this release's `fenceq store recover`");
                 if (isLossAccepted)
                     startAuditRecord(connection, "recoverMajority", null).log("Operator action");
-                boolean isRollbackAccepted = isLossAccepted && body.isReadable() && body.readBoolean();
+                // A survivor can have been rolled back too, which only the lost disks could show.
                 CompletableFuture<Void> rollback =
-                        isRollbackAccepted ? host.acceptRollback() : CompletableFuture.completedFuture(null);
+                        isLossAccepted ? host.acceptRollback() : CompletableFuture.completedFuture(null);
                 replyWhenDone(
                         connection,
                         requestId,

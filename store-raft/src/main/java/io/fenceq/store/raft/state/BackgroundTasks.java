@@ -28,7 +28,13 @@ final class BackgroundTasks {
     private final List<ExecutorService> threads = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Semaphore stopSignal = new Semaphore(0);
+    private final String directory;
     private volatile boolean isStopping;
+
+    /** Errors name {@code directory}, because RocksDB names no file if a blob is corrupt. */
+    BackgroundTasks(String directory) {
+        this.directory = directory;
+    }
 
     /** A task without a result. */
     interface Task {
@@ -94,13 +100,16 @@ final class BackgroundTasks {
     }
 
     void recordFailure(Throwable cause) {
-        if (!isStopping && failure.compareAndSet(null, cause)) LOG.error("The state storage failed", cause);
+        if (!isStopping && failure.compareAndSet(null, cause))
+            LOG.error("The state storage failed in {}", directory, cause);
     }
 
     /** Throws if a task has failed, or if the tasks are stopping. */
     void checkRunning() {
         Throwable cause = failure.get();
-        if (cause != null) throw new IllegalStateException("the state storage failed: " + cause.getMessage(), cause);
+        if (cause != null)
+            throw new IllegalStateException(
+                    "the state storage failed in " + directory + ": " + cause.getMessage(), cause);
         if (isStopping) throw new CancellationException("the state machine is closed");
     }
 

@@ -41,10 +41,10 @@ final class GroupState implements AutoCloseable {
     private static final ShardHead INITIAL_HEAD = new ShardHead(LeaseRecord.INITIAL, 0);
 
     private final RowDatabase database;
-    private final BackgroundTasks tasks = new BackgroundTasks();
-    private final Executor writerThread = tasks.createThread("writer");
-    private final Executor flushThread = tasks.createThread("flush");
-    private final Executor checksumThread = tasks.createThread("checksum");
+    private final BackgroundTasks tasks;
+    private final Executor writerThread;
+    private final Executor flushThread;
+    private final Executor checksumThread;
     private final WriteBehindQueue queue;
     private final long consistentIndex;
     private final SnapshotExports exports;
@@ -75,6 +75,10 @@ final class GroupState implements AutoCloseable {
     /** Takes ownership of {@code database} if it returns. */
     GroupState(RowDatabase database, StorageResources resources) throws RocksDBException {
         this.database = database;
+        tasks = new BackgroundTasks(database.getRocksDb().getName());
+        writerThread = tasks.createThread("writer");
+        flushThread = tasks.createThread("flush");
+        checksumThread = tasks.createThread("checksum");
         reads = database.getReads();
         lookupThreads = resources.getLookupThreads();
         Metadata metadata;
@@ -262,7 +266,10 @@ final class GroupState implements AutoCloseable {
             };
         } catch (RocksDBException | IOException e) {
             tasks.recordFailure(e);
-            throw new IllegalStateException("cannot read shard " + operation.shard() + ": " + e.getMessage(), e);
+            throw new IllegalStateException(
+                    "cannot read shard " + operation.shard() + " in "
+                            + database.getRocksDb().getName() + ": " + e.getMessage(),
+                    e);
         } finally {
             read.unlock();
         }

@@ -24,7 +24,7 @@ class BackgroundTasksTest {
         var startBarrier = new CyclicBarrier(SUBMITTER_COUNT);
         try {
             for (int iteration = 0; iteration < 500; iteration++) {
-                var tasks = new BackgroundTasks();
+                var tasks = new BackgroundTasks("state");
                 Executor thread = tasks.createThread("test");
                 List<Future<Boolean>> submissions = Stream.generate(() -> submitters.submit(() -> {
                             startBarrier.await();

@@ -84,7 +84,7 @@ final class ExpirySweeperTest {
     }
 
     private ExpirySweeper createSweeper(Executor writerThread) {
-        ExpirySweeper sweeper = new ExpirySweeper(database, new BackgroundTasks(), writerThread);
+        ExpirySweeper sweeper = new ExpirySweeper(database, new BackgroundTasks("state"), writerThread);
         sweeper.onMetadataWritten(new Metadata(1, 1, StatePosition.ZERO, leases));
         return sweeper;
     }

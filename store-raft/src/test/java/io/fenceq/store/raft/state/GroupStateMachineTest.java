@@ -353,7 +353,12 @@ final class GroupStateMachineTest {
                 Files.write(blobFile, content);
 
                 assertThrows(IOException.class, () -> replica.getMachine().verifyCheckpointFile(blobFile));
-                assertThrows(IllegalStateException.class, () -> getValue(replica, SCANNED, 0));
+                // The second error repeats the recorded failure.
+                for (int count = 0; count < 2; count++) {
+                    String message = assertThrows(IllegalStateException.class, () -> getValue(replica, SCANNED, 0))
+                            .getMessage();
+                    assertTrue(message.contains(blobFile.getParent().toString()), message);
+                }
             }
         }
     }

@@ -74,7 +74,7 @@ final class WriteBehindQueueTest {
                     resources,
                     0,
                     () -> StatePosition.ZERO,
-                    new BackgroundTasks(),
+                    new BackgroundTasks("state"),
                     stalledWriter,
                     database.getReads(),
                     metadata -> {});

@@ -55,7 +55,7 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses paus
 
     private static CompletableFuture<Long> createTimeoutFailure() {
         return CompletableFuture.failedFuture(
-                new IOException("the leaders did not take their snapshots within the same second"));
+                new IOException("the leaders did not take their snapshots before the pause of their writes timed out"));
     }
 
     CompletableFuture<ExportChunk> readChunk(ByteBuf request) {

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
@@ -8,15 +9,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Defers a leader's new writes while a backup fixes the snapshots of all groups, so that no snapshot has a write that follows
  * from one which another snapshot lacks. Runs on the server's event loop.
  */
 final class WritePauses {
+    /** For the request of the snapshot. */
     private static final long TIMEOUT_MILLIS = 1_000;
 
-    private record Pause(long id, long leaderTerm, List<Runnable> deferredWrites) {}
+    private static final long COMMIT_TIMEOUT_MILLIS = 10_000;
+
+    private record Pause(long id, long leaderTerm, List<Runnable> deferredWrites, Future<?> timeout) {}
 
     private final EventLoop eventLoop;
     private final Map<GroupReplica, Pause> pausesByGroup = new HashMap<>();
@@ -27,9 +32,9 @@ final class WritePauses {
 
     /** Returns false if another backup has paused {@code group}. */
     boolean startPause(GroupReplica group, long pauseId) {
-        if (pausesByGroup.putIfAbsent(group, new Pause(pauseId, group.getLeaderTerm(), new ArrayList<>())) != null)
-            return false;
-        var unused = eventLoop.schedule(() -> endPause(group, pauseId), TIMEOUT_MILLIS, MILLISECONDS);
+        if (pausesByGroup.containsKey(group)) return false;
+        Future<?> timeout = eventLoop.schedule(() -> endPause(group, pauseId), TIMEOUT_MILLIS, MILLISECONDS);
+        pausesByGroup.put(group, new Pause(pauseId, group.getLeaderTerm(), new ArrayList<>(), timeout));
         return true;
     }
 
@@ -46,8 +51,10 @@ final class WritePauses {
         pause.deferredWrites().forEach(Runnable::run);
     }
 
-    /** Ends the pause once {@code write} has ended. The result tells whether the pause lasted until then. */
+    /** Ends the current pause once {@code write} has ended. The result tells whether the pause lasted until then. */
     CompletableFuture<Boolean> endPauseAfter(CompletableFuture<?> write, GroupReplica group, long pauseId) {
+        requireNonNull(pausesByGroup.get(group)).timeout().cancel(false);
+        var unusedTimeout = eventLoop.schedule(() -> endPause(group, pauseId), COMMIT_TIMEOUT_MILLIS, MILLISECONDS);
         return write.thenApplyAsync(unused -> isPaused(group, pauseId), eventLoop)
                 .whenCompleteAsync((wasPaused, failure) -> endPause(group, pauseId), eventLoop);
     }

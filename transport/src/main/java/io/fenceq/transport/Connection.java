@@ -19,7 +19,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -47,7 +46,7 @@ public final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     /** Name lookups block, so they stay off the event loops. Each connecting connection queues one. */
-    private static final Executor RESOLVER =
+    static final Executor RESOLVER =
             Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("fenceq-resolver", true));
 
     private final EventLoop eventLoop;
@@ -78,7 +77,7 @@ public final class Connection {
             ConnectionListener listener) {
         HostAndPort parsedAddress = Addresses.parseAddress(address);
         Connection connection = new Connection(eventLoop, listener);
-        CompletableFuture.supplyAsync(() -> Addresses.resolveAddress(parsedAddress), RESOLVER)
+        Addresses.resolveAddressAsync(parsedAddress)
                 .thenAcceptAsync(
                         resolved -> connection.connectChannel(
                                 resolved, connection.new ClientHandshakeHandler(security, parsedAddress, local)),

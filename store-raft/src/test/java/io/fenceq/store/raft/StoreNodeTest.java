@@ -3,6 +3,7 @@ package io.fenceq.store.raft;
 import static io.fenceq.store.raft.StoreCluster.NODE_NAMES;
 import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -27,10 +28,14 @@ import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
+import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
+import io.fenceq.store.raft.consensus.recovery.Generations;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -40,6 +45,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -208,6 +214,41 @@ class StoreNodeTest {
     }
 
     @Test
+    void connectsThroughTwoHostAliasesWhileTheFirstIsUnreachable() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
+            cluster.startAndInitialize();
+            waitUntilIntact(cluster);
+            cluster.stopNode("store-0");
+            List<String> aliases = cluster.getAddresses().subList(0, 2).stream()
+                    .map(address -> address.replace(LoopbackPorts.HOST, "localhost"))
+                    .toList();
+
+            assertEquals(2, cluster.connect(aliases).getLayout().groupCount());
+        }
+    }
+
+    @Test
+    void exportsWhileACommitTakesOverOneSecond() throws Exception {
+        String address = LoopbackPorts.reserveAddress();
+        var syncDelayMillis = new AtomicInteger();
+        var options = StoreNodeOptions.newBuilder(directory, "store-0", Map.of("store-0", address))
+                .setGroupCount(1)
+                .setMemoryBudgetBytes(64 << 20);
+        StoreNode node = StoreNode.start(
+                options.build(), TransportSecurity.PLAINTEXT, error -> {}, createSlowDisk(syncDelayMillis::get));
+        try (node) {
+            new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, TIMEOUT);
+            waitUntilIntact(List.of(address));
+            syncDelayMillis.set(1_200);
+            try (var exporter = new RaftStoreExporter(TransportSecurity.PLAINTEXT, List.of(address))) {
+                assertEquals(LeaseRecord.INITIAL, exporter.exportShard(SHARD, rows -> {}));
+            } finally {
+                syncDelayMillis.set(0);
+            }
+        }
+    }
+
+    @Test
     void clientFollowsAReplicaThatWasAddedAfterItConnected() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             cluster.startAndInitialize();
@@ -329,6 +370,28 @@ class StoreNodeTest {
     }
 
     @Test
+    void recoveryRaisesTheGenerationOfASurvivorAboveThatWhichALostDiskSaved() throws Exception {
+        try (StoreCluster cluster = new StoreCluster(directory, options -> options.setGroupCount(1))) {
+            cluster.startAndInitialize();
+            waitUntilIntact(cluster);
+            BlockingStore.retryUntil(() -> readSavedPair("store-1", "store-0"), pair -> pair.getWitnessed() > 0);
+            NODE_NAMES.forEach(cluster::stopNode);
+            long lostGeneration = readSavedPair("store-1", "store-0").getWitnessed();
+            // Rolls the survivor back without a change of its log.
+            Files.delete(getGenerationFile("store-0"));
+            for (String name : List.of("store-1", "store-2")) Disk.deleteDirectory(directory.resolve(name));
+            for (String name : NODE_NAMES) cluster.startNode(name);
+
+            StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+            String survivorAddress = cluster.getAddresses().get(0);
+            admin.setRecoveryLock(survivorAddress, true, TIMEOUT);
+            admin.recoverMajority(survivorAddress, true, TIMEOUT);
+
+            BlockingStore.retryUntil(() -> readSavedPair("store-0", "store-1"), pair -> pair.getOwn() > lostGeneration);
+        }
+    }
+
+    @Test
     void refusesInitializationWhileANodeIsMissing() throws Exception {
         try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
             cluster.startNode("store-0");
@@ -399,10 +462,25 @@ class StoreNodeTest {
         return store;
     }
 
+    private Path getGenerationFile(String name) {
+        return directory.resolve(name).resolve("raft/group-0/generations");
+    }
+
+    private GenerationPair readSavedPair(String name, String peerName) {
+        GenerationRecord record = Objects.requireNonNullElse(
+                assertDoesNotThrow(() -> Disk.readRecord(getGenerationFile(name), GenerationRecord.parser())),
+                GenerationRecord.getDefaultInstance());
+        return new Generations(record, (newRecord, onSaved) -> {}).getSavedPair(peerName);
+    }
+
     private static void waitUntilIntact(StoreCluster cluster) throws Exception {
+        waitUntilIntact(cluster.getAddresses());
+    }
+
+    private static void waitUntilIntact(List<String> addresses) throws Exception {
         StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        for (String address : cluster.getAddresses()) {
+        for (String address : addresses) {
             while (!admin.getStatus(address, TIMEOUT).groups().stream()
                     .allMatch(NodeStatus.GroupStatus::canServeReads)) {
                 assertTrue(System.nanoTime() < deadlineNanos, address + " is still recovering");

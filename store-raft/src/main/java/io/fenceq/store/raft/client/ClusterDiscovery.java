@@ -3,12 +3,15 @@ package io.fenceq.store.raft.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.transport.Addresses;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -67,7 +71,8 @@ record ClusterDiscovery(
     }
 
     /**
-     * Fails unless more than half of the seeds have answered, or are known to a node that has. Otherwise the answers may be
+     * Fails unless more than half of the seeds have answered, or are known to a node that has, under any host name.
+     * Otherwise the answers may be
      * from a mistaken address, while the intended cluster is down.
      */
     private CompletableFuture<Void> requireMajorityOfSeeds(List<SeedResponse> responses) {
@@ -75,22 +80,36 @@ record ClusterDiscovery(
         int seedCount = unconfirmedSeeds.size();
         BooleanSupplier hasMajority = () -> 2 * unconfirmedSeeds.size() < seedCount;
         List<String> answeringSeeds = new ArrayList<>();
+        Set<String> knownAddresses = ConcurrentHashMap.newKeySet();
         for (SeedResponse response : responses) {
             ClusterDescription description = response.description();
             if (description == null) continue;
             answeringSeeds.add(response.address());
             unconfirmedSeeds.remove(response.address());
-            unconfirmedSeeds.removeAll(description.replicaAddresses());
+            knownAddresses.addAll(description.replicaAddresses());
         }
+        unconfirmedSeeds.removeAll(knownAddresses);
         if (hasMajority.getAsBoolean()) return CompletableFuture.completedFuture(null);
         return CompletableFuture.allOf(answeringSeeds.stream()
-                        .map(address -> listKnownAddresses(address).thenAccept(unconfirmedSeeds::removeAll))
+                        .map(address -> listKnownAddresses(address).thenAccept(knownAddresses::addAll))
                         .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(unused -> resolveAddresses(knownAddresses))
+                .thenAcceptBoth(
+                        resolveAddresses(unconfirmedSeeds),
+                        (known, seeds) -> unconfirmedSeeds.removeIf(
+                                seed -> known.containsKey(seed) || known.containsValue(seeds.get(seed))))
                 .thenCompose(unused -> hasMajority.getAsBoolean()
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(new IOException("the store addresses " + unconfirmedSeeds
                                 + " do not answer and are unknown to " + answeringSeeds
                                 + ", which may belong to another cluster; start those nodes, or correct --store")));
+    }
+
+    private static CompletableFuture<Map<String, InetSocketAddress>> resolveAddresses(Set<String> addresses) {
+        Map<String, CompletableFuture<InetSocketAddress>> lookups =
+                Maps.toMap(addresses, address -> Addresses.resolveAddressAsync(Addresses.parseAddress(address)));
+        return CompletableFuture.allOf(lookups.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> Maps.transformValues(lookups, CompletableFuture::join));
     }
 
     /** Yields no address after a failure. Releases up to 0.4.0 reject the request. */

@@ -7,6 +7,7 @@ import io.fenceq.broker.http.ClientConnection;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpProblems;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -157,12 +158,12 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         }
 
         @Override
-        protected void writeResponse(FullHttpResponse response) {
+        protected ChannelFuture writeResponse(FullHttpResponse response) {
             // Without "100 Continue" the client may omit the body, so the start of its next request is unknown.
             if (!isRequestComplete && !isContinueSent && expectsContinue()) isKeptAlive = false;
             if (isKeptAlive) HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), true);
             else response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-            channel.writeAndFlush(response).addListener(written -> {
+            return channel.writeAndFlush(response).addListener(written -> {
                 end();
                 if (!written.isSuccess()) abort();
                 else if (isRequestComplete) releaseConnection();

@@ -128,7 +128,7 @@ public final class Http2Exchange extends Exchange {
     }
 
     @Override
-    protected void writeResponse(FullHttpResponse response) {
+    protected ChannelFuture writeResponse(FullHttpResponse response) {
         boolean hasBody = !method.equals(HttpMethod.HEAD);
         ChannelFuture written =
                 writeHeadersFrame(HttpConversionUtil.toHttp2Headers(response, /* validateHeaders= */ false), !hasBody);
@@ -137,6 +137,7 @@ public final class Http2Exchange extends Exchange {
                     .writeData(context, stream.id(), response.content(), 0, true, context.newPromise());
         }
         endAfterWrite(written);
+        return written;
     }
 
     @Override

@@ -9,11 +9,13 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -59,6 +61,7 @@ public abstract class Exchange {
     public final String authority;
 
     private final List<Runnable> endListeners = new ArrayList<>(4);
+    private final List<Runnable> successListeners = new ArrayList<>();
     private Consumer<Problem> problemSender = problem -> sendResponse(HttpProblems.renderProblem(problem));
     private @Nullable Consumer<String> outcomeListener;
     private String resource;
@@ -100,7 +103,7 @@ public abstract class Exchange {
     public abstract void drainConnection();
 
     /** Writes the whole response, and calls {@link #end} once it has left. */
-    protected abstract void writeResponse(FullHttpResponse response);
+    protected abstract ChannelFuture writeResponse(FullHttpResponse response);
 
     /** Writes the interim response "100 Continue". */
     protected abstract void writeContinue();
@@ -203,6 +206,11 @@ public abstract class Exchange {
         else endListeners.add(listener);
     }
 
+    /** Runs {@code listener} once a later {@link #sendResponse} with status 200 is completely written to the socket. */
+    public final void addSuccessListener(Runnable listener) {
+        successListeners.add(listener);
+    }
+
     /**
      * Passes the complete body to {@code consumer}, which may throw {@link ApiException}. The body is discarded unless the
      * service calls this before it returns.
@@ -217,7 +225,12 @@ public abstract class Exchange {
     public final void sendResponse(FullHttpResponse response) {
         if (!tryAnswer()) return;
         responseBytes = response.content().readableBytes();
-        writeResponse(response);
+        ChannelFuture write = writeResponse(response);
+        if (response.status().equals(HttpResponseStatus.OK) && !successListeners.isEmpty()) {
+            var unused = write.addListener(written -> {
+                if (written.isSuccess()) successListeners.forEach(Runnable::run);
+            });
+        }
         addHeldBytes(responseBytes);
     }
 

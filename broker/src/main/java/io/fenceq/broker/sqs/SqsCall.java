@@ -33,10 +33,7 @@ final class SqsCall {
 
     /** Submits {@code request} once the SQS response is written, and never if the connection has closed before it. */
     void submitAfterResponse(Request.Builder request) {
-        if (exchange.isEnded()) return;
-        exchange.addEndListener(() -> {
-            if (exchange.getResponseBytes() > 0) gatewayAccess.submitDetachedRequest(exchange, request.build());
-        });
+        exchange.addSuccessListener(() -> gatewayAccess.submitDetachedRequest(exchange, request.build()));
     }
 
     /** Frees the output budget of the native responses so far. No request may be pending. */

@@ -9,9 +9,12 @@ import io.fenceq.broker.config.ClientLimits;
 import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +36,27 @@ class Http1HandlerTest {
         assertFalse(connection.channel.config().isAutoRead());
         connection.advanceTime(Duration.ofSeconds(1));
         assertTrue(connection.channel.config().isAutoRead());
+    }
+
+    @Test
+    void reportsSuccessOnlyForCompletelyWrittenResponse() {
+        var successCount = new AtomicInteger();
+        connection.publicServicesByPath.put("/page", exchange -> {
+            exchange.addSuccessListener(successCount::incrementAndGet);
+            exchange.sendResponse(HttpResponses.createTextResponse("ok"));
+        });
+        connection.sendText("GET /page HTTP/1.1\r\n\r\n");
+        assertEquals(1, successCount.get());
+
+        connection.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
+        connection.sendText("GET /page HTTP/1.1\r\n\r\n");
+        connection.channel.close().syncUninterruptibly();
+
+        assertTrue(connection.exchanges.get(1).isEnded());
+        assertEquals(1, successCount.get());
     }
 
     @Test

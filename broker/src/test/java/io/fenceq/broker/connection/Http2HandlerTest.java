@@ -11,6 +11,8 @@ import io.fenceq.broker.grpc.GrpcMetaServices;
 import io.fenceq.broker.http.CallerClass;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpResponses;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -95,6 +97,25 @@ class Http2HandlerTest {
             if (!Arrays.equals(writtenBytes, receivedBytes)) blockedStepCount++;
         }
         assertTrue(blockedStepCount > 20 && blockedStepCount < 1_980, "blockedStepCount=" + blockedStepCount);
+    }
+
+    /** A response of 100,000 bytes exceeds the client's window. */
+    @ParameterizedTest
+    @CsvSource({"100, false, 1", "100000, false, 0", "100, true, 0"})
+    void reportsSuccessOnlyForCompletelyWrittenResponse(int byteCount, boolean hasProblem, int expectedSuccessCount)
+            throws Exception {
+        sendRequestHeaders(1, "/wait");
+        var exchange = connection.exchanges.get(0);
+        var successCount = new AtomicInteger();
+        exchange.addSuccessListener(successCount::incrementAndGet);
+
+        if (hasProblem) exchange.sendProblem(Problems.create(ErrorCode.OUTCOME_UNKNOWN, ""));
+        exchange.sendResponse(HttpResponses.createJsonResponse(new byte[byteCount]));
+        connection.readOutput();
+        cancelStream(1);
+
+        assertTrue(exchange.isEnded());
+        assertEquals(expectedSuccessCount, successCount.get());
     }
 
     @Test

@@ -211,7 +211,8 @@ public final class Connection {
         HandshakeHandler.startFrames(openChannel, new FrameHandler());
     }
 
-    private void closeWithReason(String reason) {
+    /** Drops unsent frames, and passes {@code reason} to the listener. Only for the connection's event loop. */
+    public void closeWithReason(String reason) {
         if (isClosed) return;
         isClosed = true;
         framesBeforeOpen.forEach(ByteBuf::release);

@@ -26,6 +26,7 @@ public final class Peer implements ConnectionListener {
 
     private static final int MAX_RESPONSIVE_SILENT_TICKS = 500 / Ticks.TICK_MILLIS;
     private static final int MAX_ALIVE_SILENT_TICKS = ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS / Ticks.TICK_MILLIS;
+    private static final int NAME_MISMATCH_DELAY_TICKS = 1_000 / Ticks.TICK_MILLIS;
     private static final int MAX_PENDING_REQUESTS = 4_096;
 
     /** Marks a reply to no request. */
@@ -40,6 +41,7 @@ public final class Peer implements ConnectionListener {
     private volatile boolean isConnected;
     private @Nullable String closeReason;
     private long nextRequestId;
+    private int reconnectDelayTicks;
     private volatile int silentTicks;
 
     private final PeerProgress progress = new PeerProgress();
@@ -101,7 +103,9 @@ public final class Peer implements ConnectionListener {
     }
 
     public void maintainConnection() {
-        if (connection == null) {
+        if (reconnectDelayTicks > 0) {
+            reconnectDelayTicks--;
+        } else if (connection == null) {
             silentTicks = 0;
             connection = network.connect(address, this);
         } else if (silentTicks >= MAX_SILENT_TICKS) {
@@ -126,7 +130,9 @@ public final class Peer implements ConnectionListener {
     public void onOpen(Connection openConnection) {
         String actualName = openConnection.getPeer().nodeName();
         if (!actualName.equals(name)) {
-            throw new IllegalStateException("Address " + address + " belongs to node " + actualName + ", not " + name);
+            reconnectDelayTicks = NAME_MISMATCH_DELAY_TICKS;
+            openConnection.closeWithReason("the address belongs to node " + actualName + ", not " + name);
+            return;
         }
         if (closeReason != null) {
             LOG.info("Group {}: connected to {}", network.getGroup(), name);

@@ -148,14 +148,6 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         return envelope;
     }
 
-    @Override
-    public void onOpen(Connection connection) {
-        Connection previous = inboundConnectionsByName.put(connection.getPeer().nodeName(), connection);
-        if (previous != null) {
-            previous.close();
-        }
-    }
-
     /** A peer of release 0.4.0 closes the connection at this reply, so it is sent only shortly before that peer's timeout. */
     @Override
     public void onSlowFrame(Connection connection, long elapsedSeconds) {
@@ -174,6 +166,9 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         long requestId = request.requestId();
         Consumer<Message> responder = response -> connection.send(encodeFrame(requestId, response));
         String name = connection.getPeer().nodeName();
+        // Not at the handshake: a caller that expects another node at this address completes that too.
+        Connection previous = inboundConnectionsByName.put(name, connection);
+        if (previous != null && !previous.equals(connection)) previous.close();
         if (request.message() instanceof StatusRequest status) {
             recordAddress(name, status.getAddress());
         }

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.cli.backup.BackupWriter;
 import io.fenceq.cli.cluster.ClusterOptions;
 import io.fenceq.cli.cluster.LocalCluster;
+import io.fenceq.cli.cluster.files.ClusterNode;
+import io.fenceq.cli.cluster.files.LocalSecurity;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.postgres.LocalPostgres;
@@ -35,6 +37,23 @@ class FailedRestoreTest {
         assertStartFails("missing", null, directory.resolve("missing"));
         assertStartFails("did not finish", null, null);
         checkRestoreCanBeRepeated(null);
+    }
+
+    @Test
+    void requiresSecureStartAfterRefusedRestore() throws Exception {
+        var options = new ClusterOptions(directory.resolve("data"), 1, 1, 0, 0, 1000);
+        UnaryOperator<ClusterNode> secureNode = node -> LocalSecurity.configureNode(options.dataDirectory(), node);
+        LocalCluster.start(options, secureNode).close();
+        Path backupFile = createBackup("backup");
+        assertThrows(
+                IOException.class,
+                () -> LocalCluster.start(options, secureNode, backupFile).close());
+
+        var failure = assertThrows(
+                IllegalArgumentException.class,
+                () -> LocalCluster.start(options).close());
+
+        assertTrue(failure.getMessage().contains("requires --secure"), failure.getMessage());
     }
 
     @Test

@@ -50,6 +50,9 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(this::stopAllNodes, "fenceq-cluster-shutdown");
     private final ClientSecurity clientSecurity;
     private final TransportSecurity transportSecurity;
+    /** Those of the previous start. The cluster file keeps them during a restore, because they show whether it is secure. */
+    private List<ClusterNode> previousBrokers = List.of();
+
     private boolean isInitialized;
     private boolean isClosed;
 
@@ -107,6 +110,7 @@ public final class LocalCluster implements AutoCloseable {
                 dataDirectory);
         if (isSecure) LocalSecurity.createFiles(dataDirectory, nodes);
         LocalCluster cluster = new LocalCluster(dataDirectory, isInitialized, isSecure);
+        existing.ifPresent(file -> cluster.previousBrokers = file.findNodes(ClusterNode.BROKER_ROLE));
         Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
         try {
             List<ClusterNode> delayedBrokers = new ArrayList<>();
@@ -353,6 +357,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private synchronized void writeClusterFile() throws IOException {
-        createClusterFile().writeTo(dataDirectory);
+        List<ClusterNode> nodes = new ArrayList<>(createClusterFile().nodes());
+        if (getBrokers().isEmpty()) nodes.addAll(previousBrokers);
+        new ClusterFile(ClusterFile.FORMAT_VERSION, isInitialized, nodes).writeTo(dataDirectory);
     }
 }

@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 
 /** Each source queue has maxReceiveCount=1. */
 class SqsDeadLetterTest extends SqsTestBase {
@@ -66,6 +69,43 @@ class SqsDeadLetterTest extends SqsTestBase {
         } finally {
             cluster.setSpaceLow(false);
         }
+    }
+
+    @Test
+    void movesAMessageWhoseAttributesReachTheSizeLimit() {
+        createQueues("attributes");
+        var value = MessageAttributeValue.builder()
+                .dataType("String")
+                .stringValue("x".repeat(65_535))
+                .build();
+        sqs.sendMessage(request -> request.queueUrl(source)
+                .messageGroupId("a")
+                .messageDeduplicationId("1")
+                .messageBody("poison")
+                .messageAttributes(Map.of("a", value)));
+
+        assertPoisonIsMoved();
+    }
+
+    @Test
+    void movesANativeTaskWithTheMostHeaders() throws Exception {
+        createQueues("headers");
+        String headers = IntStream.range(0, 64)
+                .mapToObj(index -> "'h" + index + "': 'x'")
+                .collect(Collectors.joining(","));
+        callNativeApi(
+                "POST",
+                "/v1/queues/headers.fifo/tasks",
+                "{'taskKey': '1', 'orderingKey': 'a', 'payload': 'poison', 'headers': {" + headers + "}}");
+
+        assertPoisonIsMoved();
+    }
+
+    private void assertPoisonIsMoved() {
+        sendMessage(source, "a", "2", "payout");
+        changeVisibility(source, receiveMessage(source, "poison"), 0);
+        receiveMessage(source, "payout");
+        assertEquals(List.of("poison"), drainBodies(target));
     }
 
     @Test

@@ -12,6 +12,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.broker.sqs.SqsModel.AttributeValue;
+import io.fenceq.core.common.TaskHeaders;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageContent {
     static final String TRACE_HEADER = "sqs:traceHeader";
-    static final String SOURCE_QUEUE_HEADER = "sqs:sourceQueue";
+    static final String SOURCE_QUEUE_HEADER = TaskHeaders.SOURCE_QUEUE;
     static final String TRACE_ATTRIBUTE = "AWSTraceHeader";
     static final String STRING_TYPE = "String";
 

@@ -2,8 +2,10 @@ package io.fenceq.core.shard;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.LazyQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
@@ -11,6 +13,7 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.ShardResponse.Rejection;
 import io.fenceq.core.shard.operation.TimedOperation;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
@@ -38,6 +41,22 @@ public abstract class RequestOperation extends TimedOperation {
     /** Returns whether {@code storedCallId} was stored by an earlier try of the call {@code callId}. */
     public final boolean isOwnEffect(int storedCallId, int callId) {
         return request.getIsInDoubt() && storedCallId == callId;
+    }
+
+    /** Like {@link #requireChange}, but a change whose change_id another change has used gets a row of its own. */
+    public final @Nullable ChangeRow requireOwnChange() {
+        ChangeRow change = requireChange(request.getChangeId());
+        ChangeRecord outcome = change == null ? null : change.getOutcome();
+        ByteString exactId = request.getExactChangeId();
+        boolean isOtherChange = outcome != null
+                && !exactId.isEmpty()
+                && !outcome.getExactChangeId().isEmpty()
+                && !outcome.getExactChangeId().equals(exactId);
+        return isOtherChange ? requireChange(exactId) : change;
+    }
+
+    public final void recordChange(ChangeRow change, ChangeRecord.Builder outcome) {
+        change.setOutcome(outcome.setExactChangeId(request.getExactChangeId()));
     }
 
     /** Answers once everything decided so far is committed, which also proves that no other owner has taken over. */

@@ -1,39 +1,61 @@
 package io.fenceq.core.gateway.directory;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.Request;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Derives the IDs of a change's subrequests from its request ID, so that every gateway gives every copy the same IDs. */
 public final class ChangeIds {
     public static final int ID_BYTES = 16;
 
+    /** The SQS adapter puts the time of each try into these labels. */
+    private static final Set<String> TIMESTAMP_LABELS =
+            Set.of("sqs:attribute:CreatedTimestamp", "sqs:attribute:LastModifiedTimestamp");
+
     private ChangeIds() {}
 
-    static ByteString forLookUp(Request change) {
-        return digestSubrequest(change, true);
+    /** Returns a subrequest that has only the IDs for finding the queue of {@code change}. */
+    static ShardRequest.Builder forLookUp(Call call, Request change) {
+        return identifySubrequest(call, change, true);
     }
 
     /** Returns the subrequest that applies {@code change}. */
-    public static ShardRequest.Builder createRequest(Request change) {
-        return ShardRequest.newBuilder().setRequest(change).setChangeId(digestSubrequest(change, false));
+    public static ShardRequest.Builder createRequest(Call call, Request change) {
+        return identifySubrequest(call, change, false).setRequest(change);
     }
 
-    /**
-     * Omits what differs between tries. That includes labels: a map has no canonical encoding, and the SQS adapter puts the
-     * time of each try into one.
-     */
-    private static ByteString digestSubrequest(Request change, boolean isLookUp) {
+    /** Omits what differs between tries. changeId must stay what release 0.4.0 computes, so it also omits all labels. */
+    private static ShardRequest.Builder identifySubrequest(Call call, Request change, boolean isLookUp) {
         Request.Builder content = change.toBuilder().clearId().clearTimeoutMillis();
         if (content.hasCreateQueue()) content.getCreateQueueBuilder().clearLabels();
         if (content.hasUpdateQueue()) content.getUpdateQueueBuilder().clearLabels();
-        byte[] digest = Hashing.sha256()
+        ByteString changeId = finishDigest(Hashing.sha256()
                 .newHasher()
                 .putBoolean(isLookUp)
-                .putBytes(content.build().toByteArray())
-                .hash()
-                .asBytes();
-        return ByteString.copyFrom(digest, 0, ID_BYTES);
+                .putBytes(content.build().toByteArray()));
+
+        Hasher exactHasher = Hashing.sha256().newHasher().putBytes(changeId.toByteArray());
+        putText(exactHasher, call.principal.name());
+        Map<String, String> labels = new TreeMap<>(change.getCreateQueue().getLabelsMap());
+        labels.putAll(change.getUpdateQueue().getLabelsMap());
+        labels.forEach((name, value) -> {
+            putText(exactHasher, name);
+            putText(exactHasher, TIMESTAMP_LABELS.contains(name) ? "" : value);
+        });
+        return ShardRequest.newBuilder().setChangeId(changeId).setExactChangeId(finishDigest(exactHasher));
+    }
+
+    private static void putText(Hasher hasher, String text) {
+        hasher.putInt(text.length()).putUnencodedChars(text);
+    }
+
+    private static ByteString finishDigest(Hasher hasher) {
+        return ByteString.copyFrom(hasher.hash().asBytes(), 0, ID_BYTES);
     }
 }

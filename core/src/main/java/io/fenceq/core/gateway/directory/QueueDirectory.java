@@ -143,9 +143,8 @@ public final class QueueDirectory {
 
     /** Like {@link #lookUp}, but every copy of {@code change} finds the same queue, even if its name has been reused. */
     public void lookUpTarget(Call call, String name, Request change, Consumer<QueueDescriptor> onQueue) {
-        var request = ShardRequest.newBuilder()
-                .setLookUpQueue(LookUpQueue.newBuilder().setName(name))
-                .setChangeId(ChangeIds.forLookUp(change));
+        var request = ChangeIds.forLookUp(call, change)
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name));
         callCatalog(call, name, request, queue -> queue.ifPresentOrElse(onQueue, () -> failNotFound(call, name)));
     }
 

@@ -34,7 +34,7 @@ final class FieldChecks {
     private FieldChecks() {}
 
     static void checkHeaders(Map<String, String> headers) {
-        checkRange("the number of headers", headers.size(), 0, MAX_HEADERS);
+        checkRange("the number of headers", TaskHeaders.countHeaders(headers), 0, MAX_HEADERS);
         checkSize("headers", TaskHeaders.countBytes(headers), MAX_HEADER_BYTES);
     }
 

@@ -112,7 +112,7 @@ public final class QueueRequests {
                     call.fail(ErrorCode.QUEUE_CONFLICT, "queue=" + name + " has unfinished or dead-lettered tasks");
                 }
             };
-            var deletion = ChangeIds.createRequest(request).addQueueIds(queue.getQueueId());
+            var deletion = ChangeIds.createRequest(call, request).addQueueIds(queue.getQueueId());
             directory.callCatalog(call, name, deletion, current -> {
                 call.isInDoubt = true;
                 if (current.isEmpty() || current.get().getQueueId() != queue.getQueueId())
@@ -162,14 +162,14 @@ public final class QueueRequests {
     /** For the requests that the catalog answers alone. */
     public void routeToCatalog(Call call, Request request) {
         ShardRequest.Builder subrequest = Changes.isChange(request)
-                ? ChangeIds.createRequest(request)
+                ? ChangeIds.createRequest(call, request)
                 : ShardRequest.newBuilder().setRequest(request);
         router.send(call, subrequest.setShard(Context.CATALOG_SHARD), response -> call.reply(response.getResponse()));
     }
 
     private void changeQueue(
             Call call, String name, Request request, Consumer<Queue.Builder> onQueue, Runnable onAbsent) {
-        router.send(call, ChangeIds.createRequest(request).setShard(Context.CATALOG_SHARD), response -> {
+        router.send(call, ChangeIds.createRequest(call, request).setShard(Context.CATALOG_SHARD), response -> {
             Optional<QueueDescriptor> queue = directory.updateRoute(name, response);
             if (queue.isEmpty()) {
                 onAbsent.run();

@@ -100,7 +100,7 @@ public final class TaskListings {
             QueueRoute route = directory.toRoute(queue);
             var position = TaskPageToken.newBuilder()
                     .setQueueId(route.queueId())
-                    .setSelectionId(ChangeIds.createRequest(identity).getChangeId());
+                    .setSelectionId(ChangeIds.createRequest(call, identity).getChangeId());
             if (query.hasOrderingKey())
                 position.setPartition(Partitioning.getPartition(query.getOrderingKey(), route.partitionCount()));
             var snapshot = route.addQueueTo(ShardRequest.newBuilder())

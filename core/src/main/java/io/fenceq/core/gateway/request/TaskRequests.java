@@ -109,7 +109,7 @@ public final class TaskRequests {
                         List.of(update.getQueue()),
                         directory
                                 .toRoute(queue)
-                                .addQueueTo(ChangeIds.createRequest(request))
+                                .addQueueTo(ChangeIds.createRequest(call, request))
                                 .setShard(directory.toRoute(queue).getShard(update.getOrderingKey())),
                         () -> updateOrderingKey(call, request),
                         response -> call.reply(response.getResponse())));

@@ -49,7 +49,7 @@ public final class CatalogOperation extends RequestOperation {
 
     @Override
     public void run() {
-        change = requireChange(request.getChangeId());
+        change = requireOwnChange();
         Request clientRequest = request.getRequest();
         switch (clientRequest.getOperationCase()) {
             case CREATE_QUEUE -> createQueue(clientRequest.getCreateQueue());
@@ -311,7 +311,7 @@ public final class CatalogOperation extends RequestOperation {
     }
 
     private void recordOutcome(ChangeRecord.Builder outcome) {
-        if (change != null && change.getOutcome() == null) change.setOutcome(outcome);
+        if (change != null && change.getOutcome() == null) recordChange(change, outcome);
     }
 
     private void replyWithQueue(@Nullable QueueDescriptor queue) {

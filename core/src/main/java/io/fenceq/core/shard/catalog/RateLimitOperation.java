@@ -62,7 +62,7 @@ public final class RateLimitOperation extends RequestOperation {
     }
 
     private void setRateLimit(SetRateLimitRequest update) {
-        ChangeRow change = requireNonNull(requireChange(request.getChangeId()));
+        ChangeRow change = requireNonNull(requireOwnChange());
         var row = requireRateLimit(this, update.getRateLimit());
         if (isWaiting()) return;
         if (change.getOutcome() == null) {
@@ -75,13 +75,13 @@ public final class RateLimitOperation extends RequestOperation {
                     .setVersion(shard.tenure.allocateTaskId())
                     .setPerSecond(update.getMaxDispatchPerSecond());
             row.setValue(limit.build());
-            change.setOutcome(ChangeRecord.newBuilder());
+            recordChange(change, ChangeRecord.newBuilder());
         }
         replyWithRateLimit(update.getRateLimit(), row.getValue(), Response.Builder::setSetRateLimit);
     }
 
     private void deleteRateLimit(String name) {
-        ChangeRow change = requireNonNull(requireChange(request.getChangeId()));
+        ChangeRow change = requireNonNull(requireOwnChange());
         var row = requireRateLimit(this, name);
         if (isWaiting()) return;
         if (change.getOutcome() == null) {
@@ -96,7 +96,7 @@ public final class RateLimitOperation extends RequestOperation {
             } else {
                 row.setValue(null);
             }
-            change.setOutcome(newOutcome);
+            recordChange(change, newOutcome);
         }
         ChangeRecord outcome = requireNonNull(change.getOutcome());
         replyAfterCommit(

@@ -41,7 +41,7 @@ final class OrderingKeyOperation extends RequestOperation {
                 : clientRequest.getUpdateOrderingKey().getOrderingKey();
         long groupId = partition.getDescriptor().getGroup().getGroupId();
         KeyRow key = requireKey(shard.resources.rowKeys.forOrderingKey(groupId, orderingKey));
-        ChangeRow change = requireChange(request.getChangeId());
+        ChangeRow change = requireOwnChange();
         if (isWaiting()) return;
         if (clientRequest.hasGetOrderingKey()) {
             describeKey(key, clientRequest.getGetOrderingKey());
@@ -50,7 +50,8 @@ final class OrderingKeyOperation extends RequestOperation {
                 shard.lifecycle.setKeyPaused(
                         this, key, clientRequest.getUpdateOrderingKey().getPaused());
                 if (isWaiting()) return;
-                if (change != null) change.setOutcome(ChangeRecord.newBuilder().setQueueId(partition.getQueueId()));
+                if (change != null)
+                    recordChange(change, ChangeRecord.newBuilder().setQueueId(partition.getQueueId()));
             }
             replyAfterCommit(
                     Response.newBuilder().setUpdateOrderingKey(UpdateOrderingKeyResponse.getDefaultInstance()));

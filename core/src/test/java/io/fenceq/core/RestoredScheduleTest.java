@@ -2,20 +2,23 @@ package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.SyncPartition;
+import io.fenceq.core.shard.catalog.ReplayRecords;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scheduled tasks of a backup are due when it is restored. */
@@ -102,6 +105,7 @@ class RestoredScheduleTest {
         broker.advanceMillis(3_000);
         broker.enqueueTasks("refunds", "a", "charge");
         setPaused("fees", false);
+        setPaused("payouts", true);
         broker.advanceMillis(1_100);
 
         assertEquals(List.of("charge", "refund"), broker.drainTasks());
@@ -125,6 +129,7 @@ class RestoredScheduleTest {
     @Test
     void joinAtOnceInAQueueThatIsCreatedAfterAResumeAndARecovery() {
         setPaused("fees", false);
+        setPaused("payouts", true);
         broker.restoreShards(broker.takeSnapshot(), shard -> true);
         scheduleRefundInNewGroup();
 
@@ -132,8 +137,15 @@ class RestoredScheduleTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void knownIssueJoinBehindTheReplayWithoutAllRestoredQueuesPaused(boolean hasQueuesInBackup) {
+    @CsvSource({
+        "false, own update",
+        "true, own update",
+        "false, marker",
+        "true, last queue",
+        "false, timeout",
+        "true, timeout"
+    })
+    void joinBehindTheReplayWithoutAllRestoredQueuesPaused(boolean hasQueuesInBackup, String cause) {
         if (hasQueuesInBackup) {
             setPaused("fees", false);
         } else {
@@ -141,11 +153,49 @@ class RestoredScheduleTest {
             backUpAndRestore();
         }
         scheduleRefundInNewGroup();
+        broker.stepWallClock(Duration.ofHours(23).toMillis());
+        broker.restoreShards(broker.takeSnapshot(), shard -> true);
+        broker.advanceMillis(3_000);
         broker.enqueueTasks("refunds", "a", "charge");
-        setPaused("refunds", false);
+        switch (cause) {
+            case "own update" -> setPaused("refunds", false);
+            case "marker" -> broker.createQueue(ReplayRecords.END_MARKER_QUEUE, "");
+            case "last queue" -> setPaused("payouts", true);
+            default -> broker.stepWallClock(Duration.ofHours(1).toMillis());
+        }
+        broker.advanceMillis(1_100);
 
-        KnownIssue.expectFailure(
-                "but was: <[refund, charge]>", () -> assertEquals(List.of("charge", "refund"), broker.drainTasks()));
+        assertEquals(List.of("charge", "refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void awaitAQueueThatWasPausedInTheBackupOnlyIfAllWere(boolean areAllPaused) {
+        setPaused("payouts", true);
+        setPaused("fees", areAllPaused);
+        backUpAndRestore();
+        setPaused("fees", false);
+        scheduleRefundInNewGroup();
+
+        assertEquals(
+                areAllPaused ? TaskState.SCHEDULED : TaskState.READY,
+                broker.getTask("refunds", "refund").getState());
+        setPaused("payouts", true);
+        broker.advanceMillis(1_100);
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void joinIfOnlyThePartitionsHaveKeptTheLastResume() {
+        broker.call("create_queue {queue: 'other' ordering_group: 'other'}");
+        backUpAndRestore();
+        scheduleRefundInNewGroup();
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        setPaused("other", false);
+        broker.restoreShards(snapshot, shard -> shard == Context.CATALOG_SHARD);
+        broker.advanceMillis(1_100);
+
+        assertEquals(List.of("refund"), broker.drainTasks());
     }
 
     private void deleteRestoredQueues() {

@@ -1,5 +1,7 @@
 package io.fenceq.cli.backup;
 
+import static io.fenceq.core.shard.catalog.ReplayRecords.END_MARKER_QUEUE;
+
 import com.google.common.collect.Lists;
 import io.fenceq.cli.connection.ConnectionOptions;
 import io.fenceq.cli.connection.NodeTlsOptions;
@@ -141,6 +143,7 @@ public final class BackupCommand {
             BackupSummary summary = BackupSummary.verifyFile(file.path);
             int resumedCount;
             try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
+                if (summary.queueCount() == 0) endReplay(client);
                 updateQueues(summary.pausedQueues(), queue -> confirmPause(client, queue));
                 resumedCount = updateQueues(summary.runningQueues(), queue -> setPaused(client, queue, false));
             }
@@ -151,6 +154,15 @@ public final class BackupCommand {
             }
             System.out.println("Resumed " + resumedCount + " of the backup's " + summary.queueCount() + " queues.");
             return 0;
+        }
+
+        /** Without restored queues, no resume ends the replay. */
+        private static void endReplay(FenceqClient client) throws IOException, InterruptedException {
+            Request.Builder request = Request.newBuilder();
+            request.getCreateQueueBuilder().setQueue(END_MARKER_QUEUE).setOrderingGroup(END_MARKER_QUEUE);
+            awaitUpdate(client.callAsync(request.build()));
+            request.getDeleteQueueBuilder().setQueue(END_MARKER_QUEUE);
+            awaitUpdate(client.callAsync(request.build()));
         }
 
         /** Returns the number of {@code queues} that exist. */

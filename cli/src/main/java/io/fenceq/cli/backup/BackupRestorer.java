@@ -1,5 +1,7 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.core.common.Context;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
@@ -38,6 +40,7 @@ public final class BackupRestorer implements BackupReader.Visitor {
     private final Mutations.Builder rows = new Mutations.Builder();
     private final List<WriteOperation> finalCommits = new ArrayList<>();
     private long epoch;
+    private boolean hasCatalogRow;
 
     private BackupRestorer(BlockingWriter writer) {
         this.writer = writer;
@@ -137,6 +140,7 @@ public final class BackupRestorer implements BackupReader.Visitor {
     @Override
     public void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis)
             throws IOException, InterruptedException {
+        hasCatalogRow |= key[0] == RowKeys.CATALOG;
         byte[] restoredValue = RestoredRows.convertValue(key, value);
         if (restoredValue != null) rows.put(key, restoredValue, expiresAtMillis);
         if (rows.getByteCount() >= StoreExporter.CHUNK_BYTES) commitRows(shard);
@@ -145,6 +149,9 @@ public final class BackupRestorer implements BackupReader.Visitor {
     @Override
     public void finishShard(int shard, long backupEpoch, long shardTimeMillis)
             throws IOException, InterruptedException {
+        // A cluster that never had a queue lacks the row that starts the replay.
+        if (shard == Context.CATALOG_SHARD && !hasCatalogRow)
+            visitRow(shard, RowKeys.forTable(RowKeys.CATALOG), new byte[0], Mutations.NEVER_EXPIRES);
         rows.put(DataLossMarker.createKey(), DataLossMarker.encodeEpoch(epoch), Mutations.NEVER_EXPIRES);
         commitRows(shard);
         finalCommits.add(new WriteOperation.Commit(

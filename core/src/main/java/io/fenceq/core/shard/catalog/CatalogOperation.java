@@ -106,6 +106,7 @@ public final class CatalogOperation extends RequestOperation {
             var catalog = requireNonNullElse(catalogRow.getValue(), CatalogRecord.getDefaultInstance()).toBuilder();
             catalog.setLastQueueId(catalog.getLastQueueId() + 1);
             if (group == null) group = createGroup(creation, catalog);
+            if (creation.getQueue().equals(ReplayRecords.END_MARKER_QUEUE)) ReplayRecords.endReplay(catalog);
             catalogRow.setValue(catalog.build());
             groupRow.setValue(
                     group.toBuilder().setQueueCount(group.getQueueCount() + 1).build());
@@ -114,7 +115,7 @@ public final class CatalogOperation extends RequestOperation {
                     .setName(creation.getQueue())
                     .setGroup(group.toBuilder().clearQueueCount())
                     .setVersion(1)
-                    .setIsCreatedDuringReplay(catalog.getReplayQueuesCount() > 0)
+                    .setIsCreatedDuringReplay(ReplayRecords.isRunning(catalog, shard.context.getWallMillis()))
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
                     .putAllLabels(creation.getLabelsMap())
                     .build());
@@ -191,10 +192,11 @@ public final class CatalogOperation extends RequestOperation {
             if (!changeRateLimit(
                     queue.getSettings().getRateLimit(), next.getSettings().getRateLimit())) return;
             row.setValue(next.build());
-            if (catalogRow != null)
-                catalogRow.setValue(requireNonNull(catalogRow.getValue()).toBuilder()
-                        .clearReplayQueues()
-                        .build());
+            if (catalogRow != null) {
+                CatalogRecord.Builder catalog = requireNonNull(catalogRow.getValue()).toBuilder();
+                ReplayRecords.recordResume(catalog, queue, shard.context.getWallMillis());
+                catalogRow.setValue(catalog.build());
+            }
         }
         replyWithQueue(row.getValue());
     }
@@ -226,11 +228,11 @@ public final class CatalogOperation extends RequestOperation {
                             ? null
                             : group.toBuilder().setQueueCount(queueCount).build());
             queueRow.setValue(null);
-            CatalogRecord catalog = requireNonNull(catalogRow.getValue());
-            if (deletion.getMaxTaskId() > catalog.getMaxDeletedTaskId())
-                catalogRow.setValue(catalog.toBuilder()
-                        .setMaxDeletedTaskId(deletion.getMaxTaskId())
-                        .build());
+            CatalogRecord.Builder catalog = requireNonNull(catalogRow.getValue()).toBuilder();
+            catalog.setMaxDeletedTaskId(Math.max(catalog.getMaxDeletedTaskId(), deletion.getMaxTaskId()));
+            if (expected.getAwaitsReplay())
+                ReplayRecords.recordDeletion(catalog, expected, shard.context.getWallMillis());
+            if (!catalog.build().equals(catalogRow.getValue())) catalogRow.setValue(catalog.build());
             replyWithQueue(null);
         } else {
             queueRow.setValue(

@@ -2,25 +2,34 @@ package io.fenceq.core.shard.lifecycle;
 
 import static io.fenceq.core.common.Context.CATALOG_SHARD;
 
+import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.QueueDescriptor;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells which queues of a shard await the replay after a restore. A restored queue does until its `paused` is set. One that
- * is created meanwhile does until that happens to any restored queue: it is not paused, so no operator would resume it.
+ * is created meanwhile does until the catalog shows the end of the replay: it is not paused, so no operator would resume it.
  */
 public final class ReplayMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplayMonitor.class);
+
+    private final Context context;
     private final ForeignShardReader reader;
     private final Runnable onReplayEnded;
     private boolean isReadPending;
     private boolean hasReplayEnded;
+    private boolean hasWarned;
 
-    ReplayMonitor(ForeignShardReader reader, Runnable onReplayEnded) {
+    ReplayMonitor(Context context, ForeignShardReader reader, Runnable onReplayEnded) {
+        this.context = context;
         this.reader = reader;
         this.onReplayEnded = onReplayEnded;
     }
@@ -41,12 +50,23 @@ public final class ReplayMonitor {
         isReadPending = true;
         reader.readRows(CATALOG_SHARD, List.of(RowKeys.forTable(RowKeys.CATALOG)), result -> {
             byte[] value = result.values().get(0);
-            List<String> names = value == null
-                    ? List.of()
-                    : RowValues.parseValue(CatalogRecord.parser(), value).getReplayQueuesList();
-            if (names.isEmpty()) finishRead(true);
-            else readQueues(names);
+            CatalogRecord catalog = value == null
+                    ? CatalogRecord.getDefaultInstance()
+                    : RowValues.parseValue(CatalogRecord.parser(), value);
+            if (catalog.getReplayQueuesCount() == 0) checkDeadline(catalog.getReplayDeadlineMillis());
+            else readQueues(catalog.getReplayQueuesList());
         });
+    }
+
+    private void checkDeadline(long deadlineMillis) {
+        boolean hasEnded = context.getWallMillis() >= deadlineMillis;
+        if (!hasEnded && !hasWarned) {
+            hasWarned = true;
+            LOG.warn(
+                    "Scheduled tasks of queues created since the restore are deferred until `fenceq backup resume`, or until {}",
+                    Instant.ofEpochMilli(deadlineMillis));
+        }
+        finishRead(hasEnded);
     }
 
     /** CatalogRecord.replay_queues stays if a catalog owner of 0.4.0 resumes the queues, or if all are deleted. */

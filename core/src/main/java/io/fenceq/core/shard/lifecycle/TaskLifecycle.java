@@ -76,7 +76,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         history = new KeyHistoryWriter(storage);
         events = new TaskEvents(storage.context);
         deadlines = new TaskDeadlines(storage, operations, this, leaseBudget);
-        replay = new ReplayMonitor(foreignReader, deadlines::checkDeferredTasks);
+        replay = new ReplayMonitor(storage.context, foreignReader, deadlines::checkDeferredTasks);
     }
 
     /** Writes the history entries since the last call. */

@@ -14,6 +14,7 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.RateLimitRecord;
 import io.fenceq.core.ratelimit.TokenBucket;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.catalog.ReplayRecords;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.MessageRow;
 import io.fenceq.core.shard.storage.RangeScanner;
@@ -190,23 +191,35 @@ final class CatalogReconciler {
         storeRow(
                 ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG)),
                 CatalogRecord.parser(),
-                stored.toBuilder()
+                rebuildReplay(stored)
                         .setLastQueueId(lastQueueId)
                         .setMaxDeletedTaskId(Math.max(stored.getMaxDeletedTaskId(), lostTaskIdLimit))
-                        .clearReplayQueues()
-                        .addAllReplayQueues(selectReplayQueues())
                         .build(),
                 onEnd);
     }
 
-    /** Returns nothing if a queue has been resumed since the latest restore, or if there was none. */
-    private List<String> selectReplayQueues() {
+    /** Starts the replay after a restore. After a recovery, applies the resumes that only partitions have kept. */
+    private CatalogRecord.Builder rebuildReplay(CatalogRecord stored) {
         List<QueueCopy> queues = merge.listQueues().stream()
                 .filter(queue -> !queue.isCreatedDuringReplay())
                 .toList();
-        return queues.stream().allMatch(QueueCopy::isPausedByRestore)
-                ? queues.stream().map(QueueCopy::name).limit(MAX_REPLAY_QUEUES).toList()
-                : List.of();
+        CatalogRecord.Builder catalog = stored.toBuilder().clearIsRestored().clearReplayQueues();
+        if (stored.getIsRestored())
+            catalog.setAwaitsPausedQueues(queues.stream().allMatch(QueueCopy::wasPausedInBackup));
+        catalog.setAwaitedQueueCount(queues.stream()
+                .filter(queue ->
+                        queue.isPausedByRestore() && (catalog.getAwaitsPausedQueues() || !queue.wasPausedInBackup()))
+                .count());
+        if (catalog.getAwaitedQueueCount() == 0) {
+            if (stored.getIsRestored() && queues.isEmpty())
+                ReplayRecords.startTimeout(catalog, shard.context.getWallMillis());
+            else if (stored.getAwaitedQueueCount() > 0) ReplayRecords.endReplay(catalog);
+        } else if (queues.stream().allMatch(QueueCopy::isPausedByRestore)) {
+            queues.stream().map(QueueCopy::name).limit(MAX_REPLAY_QUEUES).forEach(catalog::addReplayQueues);
+        } else if (stored.getIsRestored() || stored.getReplayQueuesCount() > 0) {
+            ReplayRecords.startTimeout(catalog, shard.context.getWallMillis());
+        }
+        return catalog;
     }
 
     private void updateQueue(String name, RowUpdate<QueueDescriptor> update, Runnable onStored) {

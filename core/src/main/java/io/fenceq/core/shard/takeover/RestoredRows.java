@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.store.DataLossMarker;
@@ -52,6 +53,12 @@ public final class RestoredRows {
                         RowKeys.FORMAT_VERSION);
                 yield null;
             }
+            case RowKeys.CATALOG ->
+                RowValues.parseValue(CatalogRecord.parser(), value).toBuilder()
+                        .setIsRestored(true)
+                        .clearReplayDeadlineMillis()
+                        .build()
+                        .toByteArray();
             case RowKeys.QUEUE_NAME -> pauseQueue(value);
             case RowKeys.PARTITION -> key[key.length - 1] == RowKeys.DESCRIPTOR_SUFFIX ? pauseQueue(value) : value;
             default -> value;
@@ -61,6 +68,7 @@ public final class RestoredRows {
     /** The version stays, so a partition's copy is older than the catalog's exactly if it was before. */
     private static byte[] pauseQueue(byte[] value) {
         QueueDescriptor.Builder queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
+        queue.setWasPausedInBackup(queue.getSettings().getPaused());
         queue.getSettingsBuilder().setPaused(true);
         return queue.setAwaitsReplay(true).clearIsCreatedDuringReplay().build().toByteArray();
     }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -11,9 +12,11 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -315,10 +318,67 @@ class DataLossTest {
         broker.createQueue("refunds", "");
         broker.call("update_queue {queue: 'refunds' labels {key: 'team' value: 'billing'}}");
         broker.restoreShards(snapshot, CATALOG);
-        int labelCount =
-                broker.call("get_queue {queue: 'refunds'}").getGetQueue().getLabelsCount();
 
-        KnownIssue.expectFailure("label count", () -> assertEquals(1, labelCount, "label count"));
+        assertEquals(Map.of("team", "billing"), getLabels("refunds"));
+    }
+
+    @Test
+    void keepsTheRemovalOfALabelThatOnlyTheCatalogLost() {
+        createLabeledQueue();
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.call("update_queue {queue: 'refunds' removed_labels: 'team'}");
+        broker.restoreShards(snapshot, CATALOG);
+
+        assertEquals(Map.of(), getLabels("refunds"));
+    }
+
+    @Test
+    void keepsALabelThatThePartitionsAndThenTheCatalogLost() {
+        createLabeledQueue();
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.call("update_queue {queue: 'refunds' labels {key: 'team' value: 'risk'}}");
+        broker.restoreShards(snapshot, PARTITIONS);
+        broker.advanceMillis(1_000);
+        broker.restoreShards(snapshot, CATALOG);
+
+        assertEquals(Map.of("team", "risk"), getLabels("refunds"));
+    }
+
+    @Test
+    void writesOneCopyOfTheLabelsBeforeTheOtherPartitionsOfAStoreGroupAndDeletesIt() {
+        createLabeledQueue();
+        getLabels("refunds");
+        deleteQueue("refunds");
+        List<String> changes = new ArrayList<>();
+        var recorder = new Mutations.Visitor() {
+            @Override
+            public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                if (key[0] == RowKeys.LABELS) changes.add("labels");
+                if (Arrays.equals(key, RowKeys.forPartition(2, RowKeys.DESCRIPTOR_SUFFIX))) changes.add("descriptor");
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                if (key[0] == RowKeys.LABELS) changes.add("deletion");
+            }
+        };
+        for (WriteOperation write : broker.takeSnapshot()) {
+            if (write instanceof WriteOperation.Commit commit)
+                commit.mutations().forEach(recorder);
+        }
+
+        // The creation leaves the second partition lazy. The start of the deletion changes both.
+        assertEquals(
+                List.of("labels", "descriptor", "labels", "descriptor", "descriptor", "deletion", "deletion"), changes);
+    }
+
+    private void createLabeledQueue() {
+        broker.call(
+                "create_queue {queue: 'refunds' ordering_group: 'refunds' partition_count: 2 labels {key: 'team' value: 'billing'}}");
+    }
+
+    private Map<String, String> getLabels(String queue) {
+        return broker.call("get_queue {queue: '" + queue + "'}").getGetQueue().getLabelsMap();
     }
 
     @Test

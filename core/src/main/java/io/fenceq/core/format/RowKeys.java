@@ -21,6 +21,7 @@ import java.util.Arrays;
  * format/1                           PartitionTotals of the shard
  * format/1/{queueId}                 PartitionTotals of a resident partition
  * partition/{queueId}/{0|1}          QueueDescriptor, PartitionRecord
+ * labels/{queueId}                   QueueDescriptor with its labels; see {@code LabelCopies}
  * body/{queueId}/{taskId}            TaskBody of an unfinished task, by its first queue; empty if detached
  * deadLetterBody/{queueId}/{taskId}  TaskBody
  * detachedBody/{queueId}/{bodyId}    TaskBody of a later step or of a task that was scheduled
@@ -64,6 +65,7 @@ public final class RowKeys {
     public static final byte TOMBSTONE = 0x0a;
     public static final byte WALL_TIMER = 0x0b;
     public static final byte DETACHED_BODY = 0x0c;
+    public static final byte LABELS = 0x0d;
     public static final byte RATE_LIMIT_NAME = 0x30;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;
@@ -155,6 +157,10 @@ public final class RowKeys {
 
     public static byte[] forTombstone(long queueId) {
         return ByteBuffer.allocate(9).put(TOMBSTONE).putLong(queueId).array();
+    }
+
+    public static byte[] forLabels(long queueId) {
+        return forQueue(LABELS, queueId).toByteArray();
     }
 
     public static ByteString forBucket(long queueId) {

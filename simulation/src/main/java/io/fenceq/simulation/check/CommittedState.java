@@ -194,7 +194,7 @@ public final class CommittedState {
 
     private void putRow(CommittedShard shard, byte[] key, byte[] value) {
         switch (key[0]) {
-            case RowKeys.DATA_LOSS, RowKeys.CATALOG, RowKeys.GROUP_NAME, RowKeys.TOMBSTONE -> {}
+            case RowKeys.DATA_LOSS, RowKeys.CATALOG, RowKeys.GROUP_NAME, RowKeys.TOMBSTONE, RowKeys.LABELS -> {}
             case RowKeys.RATE_LIMIT_NAME -> {
                 RateLimitRecord limit = parse(RateLimitRecord.parser(), value);
                 rateLimitsByName.put(limit.getName(), limit);

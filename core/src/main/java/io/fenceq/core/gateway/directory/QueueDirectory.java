@@ -22,7 +22,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.store.Member;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -254,24 +253,23 @@ public final class QueueDirectory {
                 .setQueue(Labels.removeLabels(queue))
                 .setAdvanceAckWatermark(purpose == SyncPurpose.WATERMARKS)
                 .build();
-        BitSet visitedStoreGroups = new BitSet();
+        Map<Integer, StoreGroupSync> syncsByStoreGroup = new HashMap<>();
         fanOutLimiter.<PartitionStatus>runSubrequests(
                 call,
                 route.partitionCount(),
                 (partition, onStatus) -> {
                     int shard = route.getShard(partition);
-                    boolean mayStayAbsent = (queue.getHasLazyPartitions() || purpose == SyncPurpose.LAZY_CREATION)
-                            && purpose != SyncPurpose.REPAIR
-                            && visitedStoreGroups.get(context.layout.getGroup(shard));
-                    visitedStoreGroups.set(context.layout.getGroup(shard));
-                    if (mayStayAbsent && purpose == SyncPurpose.LAZY_CREATION) {
+                    StoreGroupSync groupSync = syncsByStoreGroup.get(context.layout.getGroup(shard));
+                    if (groupSync == null) {
+                        groupSync = new StoreGroupSync(router, call, queue);
+                        syncsByStoreGroup.put(context.layout.getGroup(shard), groupSync);
+                        groupSync.syncFirstPartition(shard, sync.toBuilder(), onStatus);
+                    } else if (purpose == SyncPurpose.LAZY_CREATION) {
                         onStatus.accept(describeEmptyPartition(queue, shard));
-                        return;
+                    } else {
+                        boolean mayStayAbsent = queue.getHasLazyPartitions() && purpose != SyncPurpose.REPAIR;
+                        groupSync.syncLaterPartition(shard, sync.toBuilder().setMayStayAbsent(mayStayAbsent), onStatus);
                     }
-                    var request = ShardRequest.newBuilder()
-                            .setShard(shard)
-                            .setSyncPartition(sync.toBuilder().setMayStayAbsent(mayStayAbsent));
-                    router.send(call, request, response -> onStatus.accept(response.getPartitionStatus()));
                 },
                 onPartitions);
     }

@@ -191,6 +191,7 @@ public final class CatalogOperation extends RequestOperation {
             }
             if (!changeRateLimit(
                     queue.getSettings().getRateLimit(), next.getSettings().getRateLimit())) return;
+            if (queue.getLabelsCount() > 0) next.setHadLabels(next.getLabelsCount() == 0);
             row.setValue(next.build());
             if (catalogRow != null) {
                 CatalogRecord.Builder catalog = requireNonNull(catalogRow.getValue()).toBuilder();

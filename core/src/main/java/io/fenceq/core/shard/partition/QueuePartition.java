@@ -47,6 +47,8 @@ public final class QueuePartition extends Row {
     private PartitionTotals countedTotals = PartitionTotals.getDefaultInstance();
 
     private @Nullable RecentFailures recentFailures;
+    /** The descriptor with its labels, only until it is written. */
+    private @Nullable QueueDescriptor pendingLabelCopy;
 
     /** Creates an absent partition. */
     QueuePartition(Partitions partitions, long queueId) {
@@ -199,6 +201,11 @@ public final class QueuePartition extends Row {
         if (!acceptsTasks()) partitions.listener.onPartitionDeleted(this);
     }
 
+    /** Writes the labels of {@code queue} with the change that must follow, unless the partition has a later version. */
+    public void storeLabels(QueueDescriptor queue) {
+        if (queue.getVersion() >= descriptor.getVersion()) pendingLabelCopy = queue;
+    }
+
     public PartitionStatus createStatus() {
         return PartitionStatus.newBuilder()
                 .setVersion(descriptor.getVersion())
@@ -230,7 +237,12 @@ public final class QueuePartition extends Row {
             if (storedVersion == 0) return;
             mutations.delete(RowKeys.forPartition(getQueueId(), RowKeys.DESCRIPTOR_SUFFIX));
             mutations.delete(recordKey);
+            mutations.delete(RowKeys.forLabels(getQueueId()));
             return;
+        }
+        if (pendingLabelCopy != null) {
+            mutations.put(RowKeys.forLabels(getQueueId()), pendingLabelCopy.toByteArray(), Mutations.NEVER_EXPIRES);
+            pendingLabelCopy = null;
         }
         counters.checkInvariants(storage.tenure.getTaskIdLimit());
         if (storedVersion != descriptor.getVersion()) {
@@ -248,7 +260,8 @@ public final class QueuePartition extends Row {
 
     @Override
     public int countVariableBytes() {
-        return storedVersion == descriptor.getVersion() && !isDeleted() ? 0 : descriptor.getSerializedSize();
+        return (storedVersion == descriptor.getVersion() && !isDeleted() ? 0 : descriptor.getSerializedSize())
+                + (pendingLabelCopy == null ? 0 : pendingLabelCopy.getSerializedSize());
     }
 
     @Override

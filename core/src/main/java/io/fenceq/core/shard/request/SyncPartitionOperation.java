@@ -30,14 +30,24 @@ public final class SyncPartitionOperation extends RequestOperation {
             replyAfterCommit(ShardResponse.newBuilder().setPartitionStatus(PartitionStatus.getDefaultInstance()));
             return;
         }
+        boolean isCreation =
+                !partition.isStored() && !request.getSyncPartition().getMayStayAbsent();
+        boolean isUpdate = !partition.isAbsent()
+                && queue.getVersion() > partition.getDescriptor().getVersion();
+        if ((isCreation || isUpdate) && request.getSyncPartition().getRequiresLabels()) {
+            replyNow(ShardResponse.newBuilder()
+                    .setPartitionStatus(PartitionStatus.newBuilder().setAwaitsLabels(true)));
+            return;
+        }
         if (partition.isAbsent()) partition.create(queue);
-        if (!partition.isStored() && !request.getSyncPartition().getMayStayAbsent()) partition.markChanged();
         if (request.getSyncPartition().getAdvanceAckWatermark()
                 && partition.counters.getAckWatermark() < partition.counters.getReadWatermark()) {
             advanceAckWatermark(partition);
             if (isWaiting()) return;
         }
-        if (queue.getVersion() > partition.getDescriptor().getVersion()) {
+        if ((isCreation || isUpdate) && request.getSyncPartition().getStoresLabels()) partition.storeLabels(queue);
+        if (isCreation) partition.markChanged();
+        if (isUpdate) {
             partition.setDescriptor(queue);
             shard.lifecycle.deadlines.checkDeferredTasks();
         }

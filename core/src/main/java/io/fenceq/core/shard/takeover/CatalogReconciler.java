@@ -1,9 +1,11 @@
 package io.fenceq.core.shard.takeover;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.fenceq.core.common.LabelCopies;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
@@ -20,6 +22,8 @@ import io.fenceq.core.shard.row.MessageRow;
 import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.core.shard.takeover.CatalogMerge.QueueCopy;
 import io.fenceq.store.ReadResult;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,7 +103,11 @@ final class CatalogReconciler {
             byte[] value = result.values().get(0);
             if (value != null) {
                 QueueDescriptor latest = RowValues.parseValue(QueueDescriptor.parser(), value);
-                updateQueue(queue.name(), stored -> mergeQueue(latest, stored), onStored);
+                readLabels(
+                        queue,
+                        latest,
+                        labelCopy ->
+                                updateQueue(queue.name(), stored -> mergeQueue(latest, labelCopy, stored), onStored));
             } else {
                 // A gateway has finished the queue's deletion since the scan.
                 isScanOutdated = true;
@@ -108,10 +116,35 @@ final class CatalogReconciler {
         });
     }
 
-    /** Only the catalog has labels. A deletion that has left no tombstone may have been refused, for tasks that are now lost. */
-    private static QueueDescriptor mergeQueue(QueueDescriptor latest, @Nullable QueueDescriptor stored) {
-        QueueDescriptor.Builder queue = latest.toBuilder();
-        if (stored != null && stored.getQueueId() == latest.getQueueId()) queue.putAllLabels(stored.getLabelsMap());
+    /** Passes on the latest descriptor that includes its labels, or one of version 0 if there is none. */
+    private void readLabels(QueueCopy queue, QueueDescriptor latest, Consumer<QueueDescriptor> onLabelCopy) {
+        // Release 0.4.0 wrote the labels into each partition's descriptor.
+        if (queue.isInCatalog() || latest.getLabelsCount() > 0) {
+            onLabelCopy.accept(latest);
+            return;
+        }
+        List<QueueDescriptor> copies = Lists.newArrayList(QueueDescriptor.getDefaultInstance());
+        ReconciliationSteps.runAll(
+                shard,
+                LabelCopies.listShards(queue.group(), shard.context.layout),
+                (shardId, onRead) -> reader.readRows(shardId, List.of(RowKeys.forLabels(queue.queueId())), result -> {
+                    byte[] value = result.values().get(0);
+                    if (value != null) copies.add(RowValues.parseValue(QueueDescriptor.parser(), value));
+                    onRead.run();
+                }),
+                () -> onLabelCopy.accept(
+                        Collections.max(copies, Comparator.comparingLong(QueueDescriptor::getVersion))));
+    }
+
+    /** A deletion that has left no tombstone may have been refused, for tasks that are now lost. */
+    private static QueueDescriptor mergeQueue(
+            QueueDescriptor latest, QueueDescriptor labelCopy, @Nullable QueueDescriptor stored) {
+        QueueDescriptor labelSource = stored != null
+                        && stored.getQueueId() == latest.getQueueId()
+                        && stored.getVersion() > labelCopy.getVersion()
+                ? stored
+                : labelCopy;
+        QueueDescriptor.Builder queue = latest.toBuilder().putAllLabels(labelSource.getLabelsMap());
         if (latest.getStatus() == QueueDescriptor.Status.DELETING)
             queue.setStatus(QueueDescriptor.Status.ACTIVE).setVersion(latest.getVersion() + 1);
         return queue.build();

@@ -4,6 +4,7 @@ import static io.fenceq.core.common.Context.CATALOG_SHARD;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.primitives.Longs;
+import io.fenceq.core.common.LabelCopies;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
@@ -156,8 +157,11 @@ final class PartitionReconciler {
     }
 
     private void syncPartition(QueueDescriptor queue, Runnable onSynchronized) {
+        boolean storesLabels = LabelCopies.areRequired(queue)
+                && LabelCopies.listShards(queue.getGroup(), shard.context.layout)
+                        .contains(shard.getId());
         ShardRequest request = ShardRequest.newBuilder()
-                .setSyncPartition(SyncPartition.newBuilder().setQueue(queue))
+                .setSyncPartition(SyncPartition.newBuilder().setQueue(queue).setStoresLabels(storesLabels))
                 .build();
         shard.operations.execute(new SyncPartitionOperation(shard, request, response -> onSynchronized.run()));
     }

@@ -17,5 +17,8 @@ reports as a successful deletion.
 no complete fix exists. A scoped token now sees such a task only with its exact task ID, and only for 12 h after it finished, the longest lease. Before, the task key sufficed for the whole retention.
 The cost: a genuine receipt that a scoped token sends later, or that precedes a redrive, gets `TASK_NOT_FOUND`.
 
+A second look (a model) found no way out either. The key history maps task keys to queues, but has no entry for a task without an ordering key, and is not indexed by task. Answering a missing task like a finished one would confirm
+completions that never happened. Hiding only the answers that are errors would satisfy the expected failure, while a made-up completion still revealed the task.
+
 **Tests.** `ForeignTaskTest.answersForgedReceiptOfForeignTaskAsThatOfMissingTask` and `showsTaskWithoutRetiredQueueIdOnlyToRecentReceiptWithItsId`.
 `hidesForeignTaskThatFinishedWithoutRetiredQueueId` is the expected failure.

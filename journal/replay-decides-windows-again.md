@@ -8,6 +8,7 @@
 
 **No fix is possible for the same requests.** Whether the second task was first sent 1 s or 1 h after the first, the backup and the replay are the same, but the right results differ.
 Ignoring windows during a replay would run every discarded duplicate, and break the window for live producers.
+The catalog's record of a running replay does not help: both histories have the same record. A fix needs the time of the first try in the request, which no request has, and SQS cannot carry.
 
 **What works.** The producer knows the first answers. It replays the tasks that were not discarded, without `deduplication`; docs/backup.md says so.
 

@@ -151,9 +151,10 @@ final class RepairOperation extends TaskKeyOperation {
                 && !task.record.isSuccessor
                 && !task.isScheduled()
                 && task.getState() != TaskState.DEAD_LETTERED;
-        return isCurrent && !request.hasSelection()
-                ? requireDeduplication(RowKeys.forKeyCancellation(task.record.keyRow))
-                : null;
+        if (!isCurrent || request.hasSelection()) return null;
+        // The cancellation needs the key's row too, so one store request reads both.
+        requireKey(task.record.keyRow);
+        return requireDeduplication(RowKeys.forKeyCancellation(task.record.keyRow));
     }
 
     /** The successors of a dead-lettered task are all unfinished tasks of its key, which it held until it failed. */

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceq.broker.config.ClientLimits;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.core.common.MemoryBudget;
+import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,9 @@ final class LargeResponses {
 
     /** JSON can be six times as long as its payload, and is copied once while it is encoded. */
     private static final int MAX_ENCODING_FACTOR = 12;
+
+    private static final Problem OVER_BUDGET =
+            Problems.create(ErrorCode.OUTCOME_UNKNOWN, "the broker holds too many large responses");
 
     private final MemoryBudget outputBudget;
     /** The responses that are encoded or being encoded. The others wait for their turn. */
@@ -91,7 +97,9 @@ final class LargeResponses {
         }
 
         private void closeIfOverBudget() {
-            if (outputBudget.isExceeded()) exchange.connection.abort();
+            if (!outputBudget.isExceeded()) return;
+            if (exchange.isAnswered()) exchange.connection.abort();
+            else exchange.sendProblem(OVER_BUDGET);
         }
     }
 }

@@ -21,21 +21,21 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The server's end of a connection, without a socket and on a virtual clock. */
-final class TestConnection {
+public final class TestConnection {
     static final int MAX_BODY_BYTES = 100;
     static final int BUFFER_BUDGET_BYTES = 8 << 20;
 
-    final EmbeddedChannel channel = new EmbeddedChannel();
+    public final EmbeddedChannel channel = new EmbeddedChannel();
     final MemoryBudget inputBudget = new MemoryBudget(1 << 20);
     final Map<CallerClass, ConnectionBudget> budgets = ConnectionBudget.createBudgets(BUFFER_BUDGET_BYTES, 1);
 
     /** Services that need no token. The callers of all other paths are authenticated. */
     final Map<String, Consumer<Exchange>> publicServicesByPath = new HashMap<>();
 
-    final List<Exchange> exchanges = new ArrayList<>();
+    public final List<Exchange> exchanges = new ArrayList<>();
 
     /** The paths /echo, /refuse, /fail and /stream do as they say. Others are left for the test to answer. */
-    TestConnection() {
+    public TestConnection() {
         channel.freezeTime();
         var connection = new ClientConnection(channel, /* isTls= */ false, inputBudget, budgets);
         channel.pipeline()
@@ -46,11 +46,11 @@ final class TestConnection {
                         FailureHandler.INSTANCE);
     }
 
-    void sendText(String text) {
+    public void sendText(String text) {
         channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
     }
 
-    ByteBuf readOutput() {
+    public ByteBuf readOutput() {
         channel.runPendingTasks();
         ByteBuf output = Unpooled.buffer();
         for (ByteBuf part; (part = channel.readOutbound()) != null; part.release()) output.writeBytes(part);
@@ -61,7 +61,7 @@ final class TestConnection {
         return budgets.get(callerClass).getUsedBytes();
     }
 
-    void advanceTime(Duration duration) {
+    public void advanceTime(Duration duration) {
         for (long second = 0; second < duration.toSeconds(); second++) {
             channel.advanceTimeBy(1, SECONDS);
             channel.runPendingTasks();

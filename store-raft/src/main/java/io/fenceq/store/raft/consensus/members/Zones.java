@@ -3,6 +3,7 @@ package io.fenceq.store.raft.consensus.members;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.TreeMultimap;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,25 @@ public final class Zones {
             Collection<String> oldMembers, Collection<String> newMembers, Map<String, String> zoneByName) {
         boolean isImprovement = findRefusal(oldMembers, zoneByName) != null
                 && computeLargestShare(newMembers, zoneByName) < computeLargestShare(oldMembers, zoneByName);
-        return isImprovement ? null : findRefusal(newMembers, zoneByName);
+        if (isImprovement) return null;
+        String refusal = findRefusal(newMembers, zoneByName);
+        return refusal != null ? refusal : findPossibleMajority(newMembers, zoneByName);
+    }
+
+    /** A member that has not answered can be in any zone. */
+    private static @Nullable String findPossibleMajority(Collection<String> members, Map<String, String> zoneByName) {
+        List<String> unknownNames = members.stream()
+                .filter(name -> !zoneByName.containsKey(name))
+                .sorted()
+                .toList();
+        Multimap<String, String> namesByZone = groupByZone(members, zoneByName);
+        boolean mayHoldMajority = namesByZone.keySet().stream()
+                .anyMatch(zone ->
+                        !zone.isEmpty() && 2 * (namesByZone.get(zone).size() + unknownNames.size()) > members.size());
+        return mayHoldMajority && !unknownNames.isEmpty()
+                ? "the zones of " + unknownNames
+                        + " are unknown, so one zone may hold a majority; start those nodes, or remove them too"
+                : null;
     }
 
     private static double computeLargestShare(Collection<String> members, Map<String, String> zoneByName) {

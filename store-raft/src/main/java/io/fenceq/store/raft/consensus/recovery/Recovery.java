@@ -425,11 +425,13 @@ public final class Recovery {
                         && Positions.isBefore(survey.voteFloor(), peer.getValue()));
     }
 
-    /** Copies of one or two members can predate the growth of the group, of which they are then a minority. */
+    /**
+     * Copies can predate the growth of the group. A peer that has not answered can be an added member, and one or two
+     * members can have become a minority.
+     */
     private boolean mayPredateAddedMembers(Survey survey) {
-        return survey.isEveryReplicaACopy()
-                && survey.members().size() < 3
-                && !(isSingleReplica && isOnlyMember(survey.members()) && poller.haveAllPeersAnswered());
+        boolean mayBeMinority = survey.members().size() < 3 && !(isSingleReplica && isOnlyMember(survey.members()));
+        return survey.isEveryReplicaACopy() && (mayBeMinority || !poller.haveAllPeersAnswered());
     }
 
     private boolean isOnlyMember(List<String> members) {

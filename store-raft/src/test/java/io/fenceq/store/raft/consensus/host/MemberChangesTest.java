@@ -5,11 +5,13 @@ import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.collect.Sets;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
+import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -181,6 +183,30 @@ final class MemberChangesTest {
     }
 
     @Test
+    void electsNoCopyFromBeforeAGrowthWhileTheAddedReplicasAreDown() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            startCopiesFromBeforeGrowth(cluster);
+
+            assertNoLeaderAfterSurveys(cluster, TestCluster.NAMES);
+            for (String name : List.of("d", "e")) cluster.startReplica(name);
+            for (String name : List.of("d", "e")) cluster.waitUntilServing(name);
+            assertNoLeaderAfterSurveys(cluster, TestCluster.NAMES);
+        }
+    }
+
+    /** The copies have the files, options and messages of a group that never grew, after a move to new volumes. */
+    @Test
+    void knownIssueElectsNoCopyWhoseOptionsLackTheAddedReplicas() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            for (String name : TestCluster.NAMES) cluster.limitPeers(name, TestCluster.NAMES);
+            startCopiesFromBeforeGrowth(cluster);
+
+            KnownIssue.expectFailure(
+                    "a copy leads", () -> assertThrows(AssertionError.class, cluster::waitForLeader, "a copy leads"));
+        }
+    }
+
+    @Test
     void electsAnAddedReplicaWithTheVoteOfOneThatMissedTheChange() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.assertNothingLost();
@@ -241,6 +267,38 @@ final class MemberChangesTest {
         cluster.assertNothingLost();
         TestCluster.NAMES.forEach(cluster::crashReplica);
         return backup;
+    }
+
+    private void startCopiesFromBeforeGrowth(TestCluster cluster) throws IOException {
+        cluster.assertNothingLost();
+        TestCluster.NAMES.forEach(cluster::crashReplica);
+        for (String name : TestCluster.NAMES) {
+            TestFiles.copyDirectory(cluster.getDataDirectory(name), directory.resolve("copy-" + name));
+            cluster.startReplica(name);
+        }
+        for (String name : List.of("d", "e")) {
+            cluster.assignAddress(name);
+            cluster.startReplica(name);
+        }
+        changeMembers(cluster.getReplica("a"), Set.of("d", "e"), Set.of());
+        cluster.assertNothingLost();
+        List.of("a", "b", "c", "d", "e").forEach(cluster::crashReplica);
+        for (String name : TestCluster.NAMES) {
+            TestFiles.copyDirectory(directory.resolve("copy-" + name), cluster.getDataDirectory(name));
+            cluster.startReplica(name);
+        }
+    }
+
+    private static void assertNoLeaderAfterSurveys(TestCluster cluster, List<String> names) {
+        waitUntil(
+                "a copy leads or all wait",
+                () -> cluster.findLeader().isPresent()
+                        || names.stream()
+                                .noneMatch(name -> cluster.getReplica(name)
+                                        .host
+                                        .recoverMajority(false)
+                                        .isEmpty()));
+        assertEquals(Optional.empty(), cluster.findLeader(), "a copy leads");
     }
 
     private static void assertWaitsForOperator(TestReplica outdated) {

@@ -6,8 +6,10 @@ import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -61,25 +63,32 @@ public final class InMemoryState {
 
     private static final class Shard implements Mutations.Visitor {
         final NavigableMap<byte[], Value> rows = new TreeMap<>(Arrays::compareUnsigned);
-        final Map<byte[], Long> promisedExpiries = new TreeMap<>(Arrays::compareUnsigned);
+        final Map<ByteBuffer, Value> unscannedRows = new HashMap<>();
+        final Map<ByteBuffer, Long> promisedExpiries = new HashMap<>();
         LeaseRecord lease = LeaseRecord.INITIAL;
 
         @Override
         public void put(byte[] key, byte[] value, long expiresAtMillis) {
             checkPromise(key, expiresAtMillis);
-            rows.put(key, new Value(value, expiresAtMillis));
+            if (isScanned(key)) rows.put(key, new Value(value, expiresAtMillis));
+            else unscannedRows.put(ByteBuffer.wrap(key), new Value(value, expiresAtMillis));
         }
 
         @Override
         public void delete(byte[] key) {
             checkPromise(key, 0);
-            rows.remove(key);
+            if (isScanned(key)) rows.remove(key);
+            else unscannedRows.remove(ByteBuffer.wrap(key));
+        }
+
+        private static boolean isScanned(byte[] key) {
+            return Byte.toUnsignedInt(key[0]) < Store.FIRST_UNSCANNED_KEY_BYTE;
         }
 
         /** Enforces the contract of {@link ArchivedKeys}, on which the built-in store relies. */
         private void checkPromise(byte[] key, long expiresAtMillis) {
             if (!ArchivedKeys.isArchived(key[0]) || expiresAtMillis == Mutations.NEVER_EXPIRES) return;
-            Long promisedMillis = promisedExpiries.put(key, expiresAtMillis);
+            Long promisedMillis = promisedExpiries.put(ByteBuffer.wrap(key), expiresAtMillis);
             if (promisedMillis != null && promisedMillis > Math.max(expiresAtMillis, lease.shardTimeMillis())) {
                 throw new AssertionError("a row of table " + key[0] + " ends at " + expiresAtMillis
                         + ", but was promised until " + promisedMillis);
@@ -93,7 +102,7 @@ public final class InMemoryState {
         ReadResult getValues(ReadOperation.Get get) {
             List<byte @Nullable []> values = new ArrayList<>();
             for (byte[] key : get.keys()) {
-                Value value = rows.get(key);
+                Value value = isScanned(key) ? rows.get(key) : unscannedRows.get(ByteBuffer.wrap(key));
                 values.add(value != null && isVisible(value) ? value.bytes().clone() : null);
             }
             return new ReadResult.Values(lease.lastSequence(), values);
@@ -103,8 +112,7 @@ public final class InMemoryState {
             List<ReadResult.Row> found = new ArrayList<>();
             long foundBytes = 0;
             for (Map.Entry<byte[], Value> row : rows.tailMap(scan.fromKey()).entrySet()) {
-                // A negative first byte is at least Store.FIRST_UNSCANNED_KEY_BYTE when it is read as unsigned.
-                if (row.getKey()[0] < 0 || Arrays.compareUnsigned(row.getKey(), scan.toKey()) >= 0) break;
+                if (Arrays.compareUnsigned(row.getKey(), scan.toKey()) >= 0) break;
                 if (!isVisible(row.getValue())) continue;
                 found.add(copyRow(row));
                 foundBytes += (long) row.getKey().length + row.getValue().bytes().length;

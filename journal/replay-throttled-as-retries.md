@@ -6,8 +6,9 @@
 
 **Cause.** The input throttle counted duplicates as waste.
 
-**Fix.** They count as successes on a stream that sends its clock, as the SDKs do.
+**Fix.** They count as successes on a stream that sends its clock, as the SDKs do. On other streams they do until `RetryDetector`, which samples 1 in 64
+requests, sees a task confirmed twice within 5 s, or until the stream is throttled for refusals.
 
-**Cost.** None.
+**Cost.** Up to 1,024 hashes per stream without a clock. Such a stream that has retried once is still throttled on a later replay.
 
-**Test.** `OverloadTest.keepsTheInputWindowOfAReplayWithAClientClock`.
+**Test.** `OverloadTest.throttlesDuplicatesOnlyIfAStreamWithoutClockRepeatsItsRecentTasks`.

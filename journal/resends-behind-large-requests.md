@@ -20,8 +20,4 @@ Running 100 seeds then showed further faults:
 
 **Tests.** `AdmissionControlTest.keepsItsThroughputAndRecoversWhenCallersTimeOutAndRetryWithoutLimit` and `ColdStartSeedsTest`, with unchanged limits.
 
-## Not solved
-
-On seed 25, a few enqueues are refused 1.1 s after an overload of 300 queues, against a limit of 1 s. The owner drains the waiting enqueues of regular queues for up to 0.8 s,
-and refuses the other queues meanwhile. The gateway's throttle then lasts 500 ms more. Neither halving that time nor letting single enqueues through was enough.
-`ColdStartSeedsTest` has the expected failure. On seed 5, quiet queues beside floods have a p99 of 20.5 ms, against a limit of 20. So CI does not run every case on 100 seeds.
+The remaining seeds, and a replacement of the fix for seed 16, are in [admission-control-seeds.md](admission-control-seeds.md).

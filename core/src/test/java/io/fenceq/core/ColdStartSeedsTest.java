@@ -1,7 +1,5 @@
 package io.fenceq.core;
 
-import static io.fenceq.store.testing.KnownIssue.expectFailure;
-
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -9,7 +7,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The cases of {@link AdmissionControlTest} that depend most on the seed. All cases would take 80 s of CPU per seed. */
+/** The cases of {@link AdmissionControlTest} that depend most on the seed. CI also runs all cases on 100 seeds, at 50 s of CPU per seed. */
 @Execution(ExecutionMode.CONCURRENT)
 class ColdStartSeedsTest {
     static LongStream listSeeds() {
@@ -35,12 +33,11 @@ class ColdStartSeedsTest {
 
     @Test
     void atMostDoublesTheLatencyOfQuietQueuesBesideThreeFloods() {
-        expectFailure("at most", new AdmissionControlTest(5)::isolatesQuietQueuesFromFewerFloodedOnes);
+        new AdmissionControlTest(5).isolatesQuietQueuesFromFewerFloodedOnes();
     }
 
     @Test
     void stopsRefusingWithinASecondAfterAnOverloadOfManyQueues() {
-        var test = new AdmissionControlTest(25);
-        expectFailure("expected: <0>", () -> test.completesMostOfItsCapacityAtThreeTimesCapacityAndRecovers(300, 1, 1));
+        new AdmissionControlTest(25).completesMostOfItsCapacityAtThreeTimesCapacityAndRecovers(300, 1, 1);
     }
 }

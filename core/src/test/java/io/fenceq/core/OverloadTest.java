@@ -9,6 +9,7 @@ import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -23,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
@@ -97,24 +99,57 @@ class OverloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void keepsTheInputWindowOfAReplayWithAClientClock(int workerTimeMillis) {
+    @CsvSource({
+        "0, true, 500, true",
+        "1, true, 500, false",
+        "1, false, 500, false",
+        "0, false, 500, false",
+        "0, true, 6000, false"
+    })
+    void throttlesDuplicatesOnlyIfAStreamWithoutClockRepeatsItsRecentTasks(
+            int workerTimeMillis, boolean isSameStream, int delayMillis, boolean isThrottled) {
         ClientFrame.Builder frame = ClientFrame.newBuilder().setWorkerTimeMillis(workerTimeMillis);
         for (int id = 0; id < 100; id++) {
             var task = EnqueueTaskRequest.newBuilder().setQueue("flooded").setPayload(ByteString.EMPTY);
             frame.addRequestsBuilder().setId(id).setEnqueueTask(task.setTaskKey("task-" + id));
         }
-        broker.getGateway().acceptClient(Principal.ANONYMOUS, new WorkerLink()).onFrame(frame.build());
-        broker.advanceMillis(500);
+        var link = new WorkerLink();
+        var stream = broker.getGateway().acceptClient(Principal.ANONYMOUS, link);
+        stream.onFrame(frame.build());
+        broker.advanceMillis(delayMillis);
         broker.pauseMillis(200);
         broker.advanceMillis(1);
 
-        var link = new WorkerLink();
-        broker.getGateway().acceptClient(Principal.ANONYMOUS, link).onFrame(frame.build());
+        if (!isSameStream) stream = broker.getGateway().acceptClient(Principal.ANONYMOUS, link);
+        stream.onFrame(frame.build());
         broker.advanceMillis(500);
 
-        assertEquals(100, link.responses.size());
-        assertEquals(workerTimeMillis != 0, link.inputWindows.isEmpty());
+        assertEquals(200, link.responses.size());
+        assertEquals(isThrottled, !link.inputWindows.isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 0", "1000, 0", "1000, 4000"})
+    void acceptsAWholeBatchAtAnIdleOwnerWithSmallLimits(int taskCount, int payloadBytes) {
+        BrokerOptions defaults = BrokerOptions.getDefaults();
+        var smallBroker = new SingleBroker(defaults.scaleLimits(256.0 / defaults.maxPendingEnqueues()));
+        smallBroker.createQueue("orders", "");
+        Request.Builder request = Request.newBuilder();
+        for (int index = 0; index < taskCount; index++) {
+            request.getEnqueueTasksBuilder()
+                    .addTasksBuilder()
+                    .setQueue("orders")
+                    .setTaskKey("task-" + index)
+                    .setPayload(ByteString.copyFrom(new byte[payloadBytes]));
+        }
+
+        Response response = smallBroker.await(smallBroker.submit(request.build()));
+
+        assertEquals(
+                taskCount,
+                response.getEnqueueTasks().getResultsList().stream()
+                        .filter(EnqueueResult::hasTask)
+                        .count());
     }
 
     @Test

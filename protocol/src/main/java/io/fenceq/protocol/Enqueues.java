@@ -11,6 +11,9 @@ public final class Enqueues {
     /** See {@link #isSampled}. */
     public static final int SAMPLE_INTERVAL = 64;
 
+    public static final int MAX_BATCH_TASKS = 1_000;
+    public static final int MAX_BATCH_BYTES = 4 << 20;
+
     private Enqueues() {}
 
     /** Returns 0 if {@code request} is no enqueue. */

@@ -13,6 +13,9 @@ public final class AdmissionControl {
     /** Stands for a million tasks. */
     private static final int MAX_SAMPLED_KEYS = 16_384;
 
+    /** The cost of the largest valid batch. Its parts arrive at once, and must all fit into an idle owner. */
+    private static final int MAX_BATCH_COST = Costs.computeCost(Enqueues.MAX_BATCH_TASKS, Enqueues.MAX_BATCH_BYTES);
+
     private final Context context;
     private final IntToLongFunction minStoreNanosByGroup;
     private final List<WorkScheduler> schedulers = new ArrayList<>();
@@ -63,10 +66,16 @@ public final class AdmissionControl {
         return isNew;
     }
 
-    /** The second half of the memory for waiting enqueues is for the queues that have few. */
+    /** The second half of the memory for waiting enqueues is for the queues that have few. If the first half is below MAX_BATCH_COST, batches may exceed it by the difference. */
     boolean hasWaitingCapacity(boolean isAmongLongest) {
         long waitingCost = 0;
-        for (WorkScheduler scheduler : schedulers) waitingCost += scheduler.getWaitingCost();
-        return waitingCost * (isAmongLongest ? 2 : 1) < context.options.maxPendingEnqueues();
+        long batchCost = 0;
+        for (WorkScheduler scheduler : schedulers) {
+            waitingCost += scheduler.getWaitingCost();
+            batchCost += scheduler.getWaitingBatchCost();
+        }
+        int maxCost = context.options.maxPendingEnqueues();
+        long exemptCost = Math.min(batchCost, Math.max(0, MAX_BATCH_COST - maxCost / 2));
+        return (waitingCost - exemptCost) * (isAmongLongest ? 2 : 1) < maxCost;
     }
 }

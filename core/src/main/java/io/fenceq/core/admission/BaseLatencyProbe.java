@@ -25,6 +25,9 @@ final class BaseLatencyProbe {
 
     private static final double FALLING_FACTOR = 0.75;
 
+    /** A result above the expected latency needs this many rounds, because completions of earlier work can still delay two. */
+    private static final int CONFIRMING_ROUND_COUNT = 4;
+
     private enum State {
         IDLE,
         WITHHOLDING_BULK,
@@ -35,6 +38,7 @@ final class BaseLatencyProbe {
     private final Map<State, Long> lastMillisByKind = new EnumMap<>(State.class);
     private State state = State.IDLE;
     private long lastCheckMillis;
+    private int roundCount;
     private @Nullable Sample previousRound;
 
     /** The work that has started in the current round. */
@@ -87,14 +91,15 @@ final class BaseLatencyProbe {
 
     /** Ends the probe and returns its last round, or the one before if a pause has slowed the last. Returns null if it continues. */
     @Nullable
-    Sample pollResult(boolean expectsRegularWork, boolean needsPrecision) {
+    Sample pollResult(boolean expectsRegularWork, boolean needsPrecision, double maxExpectedNanos) {
         if (round.finishedCost == 0 || (expectsRegularWork && round.regularCount == 0)) return null;
         double meanNanos = round.getMeanNanos();
         long elapsedNanos = context.getNanos() - round.startNanos;
         if (elapsedNanos < MIN_ROUND_NANOS + meanNanos) return null;
         boolean isPrecise = Math.max(round.regularCount, elapsedNanos / MIN_ROUND_NANOS) >= PRECISE_SAMPLE_COUNT;
         if (needsPrecision && !isPrecise) return null;
-        if (previousRound == null || meanNanos < FALLING_FACTOR * previousRound.getMeanNanos()) {
+        boolean isUnconfirmed = needsPrecision && meanNanos > maxExpectedNanos && roundCount < CONFIRMING_ROUND_COUNT;
+        if (previousRound == null || isUnconfirmed || meanNanos < FALLING_FACTOR * previousRound.getMeanNanos()) {
             startRound(round);
             return null;
         }
@@ -104,6 +109,7 @@ final class BaseLatencyProbe {
 
     private void startRound(@Nullable Sample previous) {
         previousRound = previous;
+        roundCount = previous == null ? 1 : roundCount + 1;
         round = new Sample(context.getNanos());
     }
 }

@@ -3,6 +3,7 @@ package io.fenceq.core.admission;
 import static com.google.common.primitives.Doubles.constrainToRange;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 
 /**
@@ -11,6 +12,12 @@ import com.google.common.primitives.Longs;
  */
 final class BulkWindow {
     private static final double BASE_FACTOR = 1.25;
+
+    /** Commits are confirmed in order, so with jitter more commits raise the mean latency by this much without any queueing. */
+    private static final double JITTER_DEVIATIONS = 2;
+
+    /** Limits that allowance as a share of the base, because a pause during a probe also raises the deviation. */
+    private static final double MAX_JITTER_SHARE = 0.75;
 
     /** Less would starve bulk work on a fast, idle store, whose tail latency is several times its mean anyway. */
     private static final long MIN_TARGET_NANOS = 4 * MILLISECOND;
@@ -44,6 +51,11 @@ final class BulkWindow {
 
     private double size = INITIAL_SIZE;
     private double baseNanos;
+
+    /** What {@link #raiseBase} has added to the base since the last probe without bulk work. */
+    private double unconfirmedBaseNanos;
+
+    private double jitterNanos;
     private double bulkLatencyNanos;
     private long nextStartNanos;
     private long lastResizeNanos;
@@ -65,6 +77,10 @@ final class BulkWindow {
         return isYielding;
     }
 
+    double getMaxExpectedProbeNanos() {
+        return BASE_FACTOR * (baseNanos - unconfirmedBaseNanos);
+    }
+
     long getNextStartNanos() {
         return nextStartNanos;
     }
@@ -76,22 +92,27 @@ final class BulkWindow {
                 + (long) (bulkLatencyNanos * Math.min(2, cost / size / PACING_GAIN));
     }
 
-    /** {@code latencyNanos} was measured while bulk work was withheld. A probe has few samples, so it is smoothed. */
-    void recordProbe(double latencyNanos) {
+    /** {@code result} was measured while bulk work was withheld. A probe has few samples, so it is smoothed. */
+    void recordProbe(Sample result) {
+        double latencyNanos = result.getMeanNanos();
+        double newJitterNanos = JITTER_DEVIATIONS * result.getDeviationNanos();
+        jitterNanos =
+                jitterNanos == 0 ? newJitterNanos : (Math.min(jitterNanos, 2 * newJitterNanos) + newJitterNanos) / 2;
         // A small size is outdated if the store has become much faster. A large one shows only that the base was high.
-        if (baseNanos > MAX_PROBE_FACTOR * latencyNanos && size < INITIAL_SIZE) {
-            hasReachedTarget = false;
-            // With a lower base, jitter would end the growth at once.
-            baseNanos = MAX_PROBE_FACTOR * latencyNanos;
-            return;
-        }
+        if (baseNanos > MAX_PROBE_FACTOR * latencyNanos && size < INITIAL_SIZE) hasReachedTarget = false;
+        // A probe of the total window leaves more work in progress, and so can have measured queueing.
+        baseNanos -= constrainToRange(baseNanos - latencyNanos, 0, unconfirmedBaseNanos);
+        unconfirmedBaseNanos = 0;
         baseNanos = Math.min(baseNanos, BASE_FACTOR * latencyNanos);
         baseNanos = (baseNanos + Math.min(latencyNanos, MAX_PROBE_FACTOR * baseNanos)) / 2;
+        jitterNanos = Math.min(jitterNanos, MAX_JITTER_SHARE * baseNanos);
     }
 
     /** Makes {@code latencyNanos}, which bulk work has not caused, meet the target. The store may have become slower. */
     void raiseBase(double latencyNanos) {
-        baseNanos = Math.max(baseNanos, latencyNanos / BASE_FACTOR);
+        double increaseNanos = Math.max(0, latencyNanos / BASE_FACTOR - baseNanos);
+        baseNanos += increaseNanos;
+        unconfirmedBaseNanos += increaseNanos;
     }
 
     void updateSize(
@@ -118,9 +139,10 @@ final class BulkWindow {
         // At its minimum, bulk work is not the cause of the latency.
         if (sample.peakBulkCost <= 2 * minSize && !isTotalWindowFull) moveBase(latencyNanos, weight / 2);
 
-        double ratio = computeTargetNanos(hasRegularWork, total) / latencyNanos;
-        hasReachedTarget |= ratio < 1;
-        double factor = hasReachedTarget ? StrictMath.pow(ratio, EXPONENT) : 2;
+        double targetNanos = computeTargetNanos(hasRegularWork, total);
+        // One slow sample within the jitter does not end the doubling.
+        hasReachedTarget |= latencyNanos > targetNanos + jitterNanos;
+        double factor = hasReachedTarget ? StrictMath.pow(targetNanos / latencyNanos, EXPONENT) : 2;
         double roundTripCount = Math.min(1, (nowNanos - lastResizeNanos) / latencyNanos);
         lastResizeNanos = nowNanos;
         // A window that is hardly used does not grow.
@@ -136,7 +158,7 @@ final class BulkWindow {
     }
 
     private double computeTargetNanos(boolean hasRegularWork, TotalWindow total) {
-        double minNanos = Math.max(BASE_FACTOR * baseNanos, MIN_TARGET_NANOS);
+        double minNanos = Doubles.max(BASE_FACTOR * baseNanos, baseNanos + jitterNanos, MIN_TARGET_NANOS);
         double maxNanos = Math.max(minNanos, 2 * total.getBaseLatencyNanos() + BATCHING_NANOS);
         double majority = Math.max(1, bulkEnqueueCount / (BULK_MAJORITY * Math.max(1, regularCount)));
         double targetNanos = majority * majority * minNanos;

@@ -38,6 +38,10 @@ final class Enqueue implements Consumer<ShardResponse.Builder> {
         return cost > LARGE_TASK_COST * request.getQueueIdsCount();
     }
 
+    boolean isPartOfBatch() {
+        return request.getRequest().hasEnqueueTasks();
+    }
+
     void start(long nowNanos, boolean isBulkWork) {
         startNanos = nowNanos;
         isBulk = isBulkWork;

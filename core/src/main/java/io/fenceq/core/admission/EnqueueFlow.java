@@ -14,7 +14,10 @@ final class EnqueueFlow extends Flow {
     /** Applies under lasting overload. Otherwise, a longer wait can be the sign of a flood. */
     private static final long CONTENDED_WAIT_NANOS = 700 * MILLISECOND;
 
-    /** Applies to the queues with refusals then. If callers timed out first, their retries would replace all useful work. */
+    /** Replaces CONTENDED_WAIT_NANOS while regular enqueues form a standing queue, which would outlast the overload. */
+    private static final long STANDING_QUEUE_WAIT_NANOS = 200 * MILLISECOND;
+
+    /** Applies to the queues with refusals under lasting overload. If callers timed out first, their retries would replace all useful work. */
     private static final long OVERLOADED_WAIT_NANOS = 50 * MILLISECOND;
 
     /** A refusal counts for this long, and refusals that go on for longer are lasting. */
@@ -90,9 +93,10 @@ final class EnqueueFlow extends Flow {
     }
 
     /** Returns whether the first enqueue has waited too long, for this queue or for its caller. */
-    boolean isFirstExpired(long nowNanos, boolean isOverloadLasting) {
+    boolean isFirstExpired(long nowNanos, boolean isOverloadLasting, boolean hasStandingQueue) {
         long maxWaitNanos = MAX_WAIT_NANOS;
         if (isOverloadLasting) maxWaitNanos = hasRefusals ? OVERLOADED_WAIT_NANOS : CONTENDED_WAIT_NANOS;
+        if (hasStandingQueue) maxWaitNanos = Math.min(maxWaitNanos, STANDING_QUEUE_WAIT_NANOS);
         Enqueue first = enqueues.element();
         return nowNanos - first.arrivalNanos
                 >= Math.min(maxWaitNanos, Enqueues.getTimeoutNanos(first.request.getRequest()));

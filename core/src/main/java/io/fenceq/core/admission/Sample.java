@@ -12,6 +12,8 @@ final class Sample {
     long regularNanos;
     long bulkNanos;
 
+    private double regularSquareSum;
+
     // The highest cost in progress.
     int peakCost;
     int peakBulkCost;
@@ -28,7 +30,14 @@ final class Sample {
         } else {
             regularCount++;
             regularNanos += latencyNanos;
+            regularSquareSum += (double) latencyNanos * (double) latencyNanos;
         }
+    }
+
+    /** Returns the standard deviation of the regular work's latency, or 0 if it has fewer than two values. */
+    double getDeviationNanos() {
+        if (regularCount < 2) return 0;
+        return Math.sqrt(Math.max(0, regularSquareSum - getMeanNanos() * (double) regularNanos) / (regularCount - 1));
     }
 
     /** Returns the mean latency of the regular work, or of the bulk work if there is no other. It is positive. */

@@ -21,6 +21,7 @@ final class TotalWindow {
     private static final long STALL_AVERAGING_NANOS = 2_000 * MILLISECOND;
     private static final double MAX_STALL_WEIGHT = 0.1;
     private static final double UNCERTAIN_STALL_DECAY = 0.1;
+    private static final double MAX_CONFIRMING_STALL_WEIGHT = 0.5;
 
     private final double minSize;
     private final double maxSize;
@@ -28,6 +29,11 @@ final class TotalWindow {
     private double meanStallNanos;
     private double costPerNano;
     private double size;
+
+    /** The recent share of the time in gaps that may have been stalls. */
+    private double uncertainWeight;
+
+    private boolean wasLastSampleFast;
 
     TotalWindow(int maxSize) {
         this.maxSize = maxSize;
@@ -54,16 +60,25 @@ final class TotalWindow {
         double elapsedNanos = (double) (nowNanos - sample.startNanos);
         double gapNanos = Math.min(elapsedNanos, 2 * sample.getMeanNanos());
         double weight = Math.min(MAX_STALL_WEIGHT, elapsedNanos / STALL_AVERAGING_NANOS);
+        boolean hasLargeBatches = sample.peakCost > size / STALL_FACTOR;
         if (gapNanos <= baseNanos + QUEUEING_NANOS) {
             meanStallNanos -= weight * meanStallNanos;
-        } else if (hasWaitingWork && sample.peakCost > size / STALL_FACTOR) {
+            uncertainWeight -= weight * uncertainWeight;
+        } else if (hasWaitingWork && hasLargeBatches) {
             // The gap may lie between large batches, which a higher target would enlarge further.
             meanStallNanos -= UNCERTAIN_STALL_DECAY * weight * meanStallNanos;
+            uncertainWeight += weight * (1 - uncertainWeight);
         } else {
+            if (wasLastSampleFast && !hasLargeBatches) {
+                // A stall without any queueing, as in a probe, shows that the uncertain gaps were stalls too.
+                weight = Math.min(MAX_CONFIRMING_STALL_WEIGHT, weight + uncertainWeight);
+                uncertainWeight = 0;
+            }
             // A single outage counts like a short stall.
             meanStallNanos +=
                     weight * (Math.min(gapNanos, 2 * QUEUEING_NANOS + STALL_FACTOR * meanStallNanos) - meanStallNanos);
         }
+        wasLastSampleFast = sample.getMeanNanos() <= baseNanos + QUEUEING_NANOS;
     }
 
     double getBaseLatencyNanos() {

@@ -30,6 +30,9 @@ import java.util.function.Consumer;
 public final class WorkScheduler {
     private static final long CHECK_INTERVAL_NANOS = 50 * MILLISECOND;
 
+    /** Under lasting overload, regular enqueues form a standing queue once some have waited at this many checks in a row. */
+    private static final int STANDING_QUEUE_CHECK_COUNT = 40;
+
     /** A turn of hand-outs runs the dispatcher, so it covers several. */
     private static final int HAND_OUTS_PER_TURN = 8;
 
@@ -64,7 +67,9 @@ public final class WorkScheduler {
     private int remainingHandOutsOfTurn;
     private long handOutCostOfTurn;
     private int waitingCost;
+    private int waitingBatchCost;
     private int waitingQueueCount;
+    private int contendedCheckCount;
     private boolean hasRefusals;
     private boolean isOverloadLasting;
 
@@ -114,6 +119,7 @@ public final class WorkScheduler {
         if (flow.isEmpty()) waitingQueueCount++;
         flow.add(enqueue);
         waitingCost += enqueue.cost;
+        if (enqueue.isPartOfBatch()) waitingBatchCost += enqueue.cost;
         classifyFlow(flow);
         if (!flow.isBulk()) regularEnqueues.add(enqueue);
         else if (floodDetector.isFlooded()) floodedShards.set(request.getShard());
@@ -160,6 +166,10 @@ public final class WorkScheduler {
 
     int getWaitingCost() {
         return waitingCost;
+    }
+
+    int getWaitingBatchCost() {
+        return waitingBatchCost;
     }
 
     void finishWork(int cost, boolean isBulk, long startNanos, boolean isCommitted) {
@@ -236,13 +246,15 @@ public final class WorkScheduler {
         Enqueue enqueue = flow.removeFirst();
         if (flow.isEmpty()) waitingQueueCount--;
         waitingCost -= enqueue.cost;
+        if (enqueue.isPartOfBatch()) waitingBatchCost -= enqueue.cost;
         if (!flow.isBulk()) regularEnqueues.remove(enqueue);
         return enqueue;
     }
 
     private void refuseExpiredEnqueues(EnqueueFlow flow) {
+        boolean hasStandingQueue = contendedCheckCount >= STANDING_QUEUE_CHECK_COUNT;
         while (!flow.isEmpty()
-                && (flow.isFirstExpired(context.getNanos(), isOverloadLasting)
+                && (flow.isFirstExpired(context.getNanos(), isOverloadLasting, hasStandingQueue)
                         || owner.isAbandoned(flow.getFirst().request))) {
             refuseEnqueue(flow, removeFirstEnqueue(flow));
         }
@@ -287,6 +299,7 @@ public final class WorkScheduler {
         floodDetector.updateState(nowNanos, hasRefusals, flows.stream().anyMatch(flow -> flow.hasLongWait(nowNanos)));
         windows.setCatchingUp(hasRefusals && !floodDetector.isFlooded());
         isOverloadLasting = floodDetector.isFlooded() || flows.stream().anyMatch(EnqueueFlow::hasLastingRefusals);
+        contendedCheckCount = isOverloadLasting && !regularEnqueues.isEmpty() ? contendedCheckCount + 1 : 0;
         if (!floodDetector.isFlooded()) floodedShards.clear();
         if (!flows.isEmpty()) checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
     }

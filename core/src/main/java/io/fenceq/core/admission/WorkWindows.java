@@ -131,10 +131,11 @@ final class WorkWindows {
         }
         if (probe.isRunning()) {
             boolean isBulkProbe = probe.isWithholdingBulk();
-            Sample result = probe.pollResult(hasRegularWork, isBulkProbe && bulk.isYielding());
+            Sample result =
+                    probe.pollResult(hasRegularWork, isBulkProbe && bulk.isYielding(), bulk.getMaxExpectedProbeNanos());
             if (result != null) {
                 total.setBaseLatency(result.getMeanNanos());
-                if (isBulkProbe) bulk.recordProbe(result.getMeanNanos());
+                if (isBulkProbe) bulk.recordProbe(result);
                 else bulk.raiseBase(result.getMeanNanos());
             }
         } else {

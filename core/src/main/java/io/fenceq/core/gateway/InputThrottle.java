@@ -22,12 +22,16 @@ final class InputThrottle {
     private final Link<?> link;
     private final PauseDetector pauses;
     private final RefusalBudget budget = new RefusalBudget();
+    private final RetryDetector retryDetector = new RetryDetector();
     private int remainingThrottledChecks;
     private int windowBytes = Integer.MAX_VALUE;
     private boolean isDisabled;
     private boolean hasClientClock;
 
-    /** Of the tasks without a timeout since the last check: the refused and duplicate ones, less the new ones. */
+    /** Whether the stream has repeated a recent task, or has been throttled. Until then, its duplicates are a replay. */
+    private boolean hasRetried;
+
+    /** Of the tasks without a timeout since the last check: the refused and retried ones, less the others. */
     private int excessCount;
 
     InputThrottle(Link<?> link, PauseDetector pauses) {
@@ -53,8 +57,11 @@ final class InputThrottle {
         int newCount = response.hasProblem() ? 0 : Enqueues.countTasks(request) - refusedCount - duplicateCount;
         budget.recordSuccesses(newCount + duplicateCount);
         budget.recordRefusals(refusedCount);
-        if (!request.hasTimeoutMillis())
-            excessCount += refusedCount - newCount + (hasClientClock ? -duplicateCount : duplicateCount);
+        if (!request.hasTimeoutMillis()) {
+            if (!hasClientClock && !hasRetried && newCount + duplicateCount > 0)
+                hasRetried = retryDetector.recordConfirmation(request);
+            excessCount += refusedCount - newCount + (hasRetried && !hasClientClock ? duplicateCount : -duplicateCount);
+        }
         updateWindow();
     }
 
@@ -63,14 +70,17 @@ final class InputThrottle {
         remainingThrottledChecks = Math.max(0, remainingThrottledChecks - 1);
         excessCount = 0;
         budget.refillPermits();
+        retryDetector.runCheck();
         updateWindow();
     }
 
     private void updateWindow() {
         boolean isEnabled = !isDisabled && pauses.isLagging();
         boolean isPaused = isEnabled && !budget.hasPermits();
-        if (isPaused || (isEnabled && excessCount > MAX_EXCESS_TASKS))
+        if (isPaused || (isEnabled && excessCount > MAX_EXCESS_TASKS)) {
             remainingThrottledChecks = CHECKS_BEFORE_FULL_WINDOW;
+            hasRetried = true;
+        }
         int newWindowBytes = isPaused ? 0 : remainingThrottledChecks > 0 ? THROTTLED_WINDOW_BYTES : Integer.MAX_VALUE;
         if (newWindowBytes == windowBytes) return;
         windowBytes = newWindowBytes;

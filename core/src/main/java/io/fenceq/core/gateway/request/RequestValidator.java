@@ -18,6 +18,8 @@ import static io.fenceq.core.gateway.request.FieldChecks.checkRate;
 import static io.fenceq.core.gateway.request.FieldChecks.checkSelectors;
 import static io.fenceq.core.gateway.request.FieldChecks.checkSize;
 import static io.fenceq.core.gateway.request.FieldChecks.checkTaskKeys;
+import static io.fenceq.protocol.Enqueues.MAX_BATCH_BYTES;
+import static io.fenceq.protocol.Enqueues.MAX_BATCH_TASKS;
 
 import com.google.common.base.Utf8;
 import io.fenceq.core.common.Context;
@@ -55,8 +57,6 @@ public final class RequestValidator {
     public static final int MAX_HEADER_BYTES = FieldChecks.MAX_HEADER_BYTES;
 
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
-    private static final int MAX_BATCH_BYTES = 4 << 20;
-    private static final int MAX_BATCH_TASKS = 1_000;
     private static final int MAX_MESSAGE_BYTES = 64 << 10;
     private static final long MAX_DELAY_MILLIS = Duration.ofDays(365).toMillis();
     private static final long MAX_WAIT_MILLIS = 60_000;

@@ -113,6 +113,18 @@ class ApiCommandTest {
     }
 
     @Test
+    void findsTheScheduledTaskOfAKeyWhoseOtherTasksHaveFinished() throws Exception {
+        for (String queue : List.of("deposits", "rents")) runSuccessfully("queue create --group tenants", queue);
+        runSuccessfully("task enqueue deposits deposit-1 --payload 1 --ordering-key tenant");
+        runSuccessfully("task complete", leaseTask("deposits"));
+        runSuccessfully("task enqueue rents rent-1 --payload 1 --ordering-key tenant --schedule-at "
+                + Instant.now().plusSeconds(86_400));
+
+        String output = runSuccessfully("search tenant");
+        assertTrue(output.matches("(?s).*queue rents.*scheduled tasks .* rent-1.*"), output);
+    }
+
+    @Test
     void suggestsRetryOfDelayedStepOnlyAfterItsFirstAttempt() throws Exception {
         runSuccessfully("queue create holds --group holds");
         runSuccessfully("task enqueue holds hold-1 --payload x --ordering-key delayed-step");

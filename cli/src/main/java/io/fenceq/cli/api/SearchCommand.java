@@ -3,6 +3,7 @@ package io.fenceq.cli.api;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
+import io.fenceq.cli.output.TerminalText;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.SearchTasksRequest;
@@ -47,6 +48,9 @@ public final class SearchCommand extends ApiCommand {
         List<OrderingKeyMatch> keys = matches.getOrderingKeysList();
         for (OrderingKeyMatch match : keys) {
             output.println("Found in ordering group " + match.getOrderingGroup() + " (queue " + match.getQueue() + ")");
+            if (match.hasScheduledTaskKey())
+                output.println(TerminalText.escapeText(
+                        "Its scheduled tasks in that queue include " + match.getScheduledTaskKey()));
             if (keys.size() > MAX_DETAILED_KEYS) continue;
             TaskView.printKey(
                     output,

@@ -131,6 +131,9 @@ public final class TaskView {
             long hiddenCount = key.getSuccessorCount() - key.getSuccessorsCount();
             if (hiddenCount > 0) output.println("... and " + hiddenCount + " more");
             printHistory(output, key.getCurrentTask());
+        } else {
+            output.println(
+                    "That excludes scheduled tasks, which join the key when they are due; `fenceq search` finds them.");
         }
         String arguments = formatArguments(queue, orderingKey);
         output.println("\nFinished tasks:  fenceq key history " + arguments);

@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.request;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.gateway.routing.Call;
@@ -11,8 +12,10 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.ListTasksResponse;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Finds an ordering key among scheduled tasks, which no index relates to their keys until they are due. */
@@ -55,7 +58,8 @@ final class ScheduledKeySearch {
     private void startScans() {
         while (pendingCount < MAX_CONCURRENT_SCANS && !cursors.isEmpty()) {
             Cursor cursor = cursors.remove();
-            if (hasMatchInGroup(cursor.partition())) continue;
+            int index = findMatchIndex(cursor.partition());
+            if (index >= 0 && matches.get(index).hasScheduledTaskKey()) continue;
             if (router.context.getNanos() >= endNanos || matches.size() > Paging.MAX_SEARCH_MATCHES) isTruncated = true;
             else scanPage(cursor);
         }
@@ -81,16 +85,23 @@ final class ScheduledKeySearch {
         // A deletion closes the partition for a moment, even if its tasks then prevent that deletion.
         isTruncated |= response.getRejection() == ShardResponse.Rejection.PARTITION_OUTDATED;
         ListTasksResponse page = response.getResponse().getListTasks();
-        if (page.getTasksList().stream().anyMatch(task -> task.getOrderingKey().equals(orderingKey))) {
-            if (!hasMatchInGroup(partition)) matches.add(partition.getMatch());
+        Optional<TaskStatus> scheduledTask = page.getTasksList().stream()
+                .filter(task -> task.getOrderingKey().equals(orderingKey))
+                .findFirst();
+        if (scheduledTask.isPresent()) {
+            int index = findMatchIndex(partition);
+            if (index >= 0) matches.remove(index);
+            matches.add(partition.getMatch().toBuilder()
+                    .setScheduledTaskKey(scheduledTask.get().getTaskKey())
+                    .build());
         } else if (!page.getNextPageToken().isEmpty()) {
             cursors.add(new Cursor(partition, Paging.parseTaskId(page.getNextPageToken())));
         }
         startScans();
     }
 
-    private boolean hasMatchInGroup(ScheduledPartition partition) {
+    private int findMatchIndex(ScheduledPartition partition) {
         String group = partition.getMatch().getOrderingGroup();
-        return matches.stream().anyMatch(match -> match.getOrderingGroup().equals(group));
+        return Iterables.indexOf(matches, match -> match.getOrderingGroup().equals(group));
     }
 }

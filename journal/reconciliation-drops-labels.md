@@ -8,9 +8,9 @@
 
 **Fix.** The catalog keeps its labels, and backups are of one instant. That left a queue without labels if `store recover` lost its creation.
 So the queue's first partition in each store group now writes them to a row that no owner loads, and the catalog recovers them from the latest such row. The store group's other partitions change only after that commit.
-A copy in every partition, as in 0.4.0, took up to 32 MiB per queue.
+A copy in every partition, as in 0.3.0, took up to 32 MiB per queue.
 
 **Cost.** A change of a queue with labels takes one more round trip, and one more commit if a store group has several of its partitions. Reads send no labels. One table and four fields, which 0.4.0 ignores;
-a change that passes brokers of both releases during an upgrade may have no copy until the queue's next change.
+a change that passes a broker of 0.4.0 has no copy until the queue's next change.
 
 **Test.** `DataLossTest.keepsTheLabelsOfAQueueWhoseChangeTheCatalogLost`, `keepsTheLabelsOfAQueueWhoseCreationTheCatalogLost` and the three after it.

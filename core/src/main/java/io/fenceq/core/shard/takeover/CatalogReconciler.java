@@ -118,7 +118,7 @@ final class CatalogReconciler {
 
     /** Passes on the latest descriptor that includes its labels, or one of version 0 if there is none. */
     private void readLabels(QueueCopy queue, QueueDescriptor latest, Consumer<QueueDescriptor> onLabelCopy) {
-        // Release 0.4.0 wrote the labels into each partition's descriptor.
+        // Release 0.3.0 wrote the labels into each partition's descriptor.
         if (queue.isInCatalog() || latest.getLabelsCount() > 0) {
             onLabelCopy.accept(latest);
             return;

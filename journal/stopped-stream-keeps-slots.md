@@ -6,6 +6,6 @@
 
 **Fix.** Meanwhile it returns the credits in `returned_credits`, which the SDKs of 0.4.0 accept too.
 
-**Cost.** If that stream is then lost again, the worker no longer awaits its notices, so a task whose push was lost may wait until its lease expires.
+**Cost.** The SDKs could no longer tell from unused credits that notices were due; see [the second loss](stopped-stream-lost-twice.md).
 
 **Test.** `OwnerLinkTest.stoppedStreamReturnsItsCreditsWhileAnOwnerIsSilent`.

@@ -38,7 +38,10 @@ export class WorkerStream implements StreamObserver {
   private isBrokerIdentified = false;
   private recoveryEndMillis = -Infinity;
   private lastFrameMillis = 0;
-  /** A stream has ended with unused credits, and no later one has had the time to deliver the notices. */
+  /**
+   * A stream has ended before `unsubscribed`, and no later one has had the time to deliver the notices. Even a stream
+   * without credits can be owed those of an earlier one.
+   */
   private mayHaveLostPush = false;
   private noticeDeadlineMillis = -Infinity;
 
@@ -92,7 +95,7 @@ export class WorkerStream implements StreamObserver {
   }
 
   onStreamEnded(): void {
-    this.mayHaveLostPush ||= this.unusedCredits > 0;
+    this.mayHaveLostPush ||= this.mayReceivePush();
     if (this.mayReceivePush()) this.recoveryEndMillis = getTimeMillis() + RECOVERY_MILLIS;
     this.state = "NONE";
     this.creditLimit = 0;

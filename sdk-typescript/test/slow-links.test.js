@@ -139,12 +139,22 @@ test("a task whose claims never return is released", async (context) => {
   assert.ok(stream.requests[0].releaseTask);
 });
 
-for (const { outageMillis, noticeDelayMillis } of [
+for (const { outageMillis, noticeDelayMillis, isSecondLoss } of [
   { outageMillis: 10_000, noticeDelayMillis: 500 },
   { outageMillis: 1_000, noticeDelayMillis: 4_000 },
+  { outageMillis: 9_000, noticeDelayMillis: 500, isSecondLoss: true },
 ]) {
   test(`a shutdown in an outage of ${outageMillis} ms releases the task of a lost push`, async (context) => {
-    const { brokers, session, isTerminated, stream } = await startWorker(context);
+    const { brokers, session, isTerminated, stream: firstStream } = await startWorker(context);
+    let stream = firstStream;
+    if (isSecondLoss) {
+      // The second stream has no credit, and ends while the gateway still withholds `unsubscribed`.
+      stream.isSilent = true;
+      session.shutdown();
+      await brokers.advanceTime(8_000);
+      stream = await waitForStream(brokers);
+      stream.deliver({});
+    }
     stream.isSilent = brokers.isRefusingConnections = true;
     session.shutdown();
     await brokers.advanceTime(outageMillis);

@@ -60,7 +60,10 @@ final class WorkerStream implements BrokerConnection.Observer {
     private long recoveryEndMillis = Long.MIN_VALUE;
     private long lastFrameMillis;
 
-    /** A stream has ended with unused credits, and no later one has had the time to deliver the notices. */
+    /**
+     * A stream has ended before {@code unsubscribed}, and no later one has had the time to deliver the notices. Even a
+     * stream without credits can be owed those of an earlier one.
+     */
     private boolean mayHaveLostPush;
 
     private long noticeDeadlineMillis = Long.MIN_VALUE;
@@ -130,7 +133,7 @@ final class WorkerStream implements BrokerConnection.Observer {
 
     @Override
     public void onStreamEnded() {
-        mayHaveLostPush |= unusedCredits > 0;
+        mayHaveLostPush |= mayReceivePush();
         if (mayReceivePush()) recoveryEndMillis = session.environment.getTimeMillis() + RECOVERY_MILLIS;
         state = State.NONE;
         creditLimit = 0;

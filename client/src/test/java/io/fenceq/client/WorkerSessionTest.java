@@ -348,6 +348,17 @@ class WorkerSessionTest {
         assertShutdownReleasesNoticeAfter(4_000);
     }
 
+    /** The second stream ends after the gateway has returned its credit, and before {@code unsubscribed}. */
+    @Test
+    void shutdownAwaitsNoticesAfterSecondLossOfItsStream() {
+        getStream().disconnect();
+        session.shutdown();
+        environment.advance(2_000);
+        getStream().deliver(ServerFrame.newBuilder().setReturnedCredits(1));
+
+        shutdownInOutageAwaitsNextStreamAndItsNotices();
+    }
+
     private void assertShutdownReleasesNoticeAfter(long delayMillis) {
         getStream().deliver(ServerFrame.newBuilder().setUnsubscribed(true));
         environment.advance(delayMillis);

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one commit changed. States that began and ended within the commit are invisible.
  *
+ * @param snapshotIds those that the commit stored for repairs by filter
  * @param previousMaxTaskId the highest task ID in the shard's earlier commits
  * @param previousPartitions the shard's partitions before the commit, by queue ID
  */
@@ -17,6 +18,7 @@ record AppliedCommit(
         CommittedShard shard,
         LeaseRecord lease,
         List<TaskChange> changes,
+        List<Long> snapshotIds,
         long previousMaxTaskId,
         Map<Long, CommittedShard.QueuePartition> previousPartitions) {
     /**

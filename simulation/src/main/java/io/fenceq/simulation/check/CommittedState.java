@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
+import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.HistoryRecord;
 import io.fenceq.core.proto.KeyRecord;
@@ -165,6 +167,7 @@ public final class CommittedState {
                 shard,
                 store.getLease(shard.id),
                 new ArrayList<>(),
+                new ArrayList<>(),
                 shard.maxTaskId,
                 new TreeMap<>(shard.partitionsByQueueId));
         commit.mutations().forEach(new Mutations.Visitor() {
@@ -177,7 +180,14 @@ public final class CommittedState {
                 } else if (key[0] == RowKeys.HISTORY) {
                     shard.historyRows.put(
                             key, new CommittedShard.HistoryRow(parse(HistoryRecord.parser(), value), expiresAtMillis));
-                } else if (key[0] != RowKeys.DEDUPLICATION && key[0] != RowKeys.CHANGE && key[0] != RowKeys.BUCKET) {
+                } else if (key[0] == RowKeys.CHANGE) {
+                    // The table also has the records of key cancellations, which are of another type.
+                    applied.snapshotIds()
+                            .addAll(parse(Empty.parser(), value)
+                                    .getUnknownFields()
+                                    .getField(ChangeRecord.SNAPSHOT_ID_FIELD_NUMBER)
+                                    .getVarintList());
+                } else if (key[0] != RowKeys.DEDUPLICATION && key[0] != RowKeys.BUCKET) {
                     checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a row of table %s expires", key[0]);
                     putRow(shard, key, value);
                 }

@@ -41,7 +41,7 @@ final class FencedAttempts implements Invariant {
     private final Set<AttemptId> pushedAttempts = new HashSet<>();
     private final Set<Report> receivedReports = new HashSet<>();
     private final Set<RepairTaskRequest> cancellationsWithAllowLeased = new HashSet<>();
-    private final Set<String> purgedQueues = new HashSet<>();
+    private final PurgeSelections purgeSelections = new PurgeSelections();
 
     FencedAttempts(CommittedState state) {
         this.state = state;
@@ -49,6 +49,7 @@ final class FencedAttempts implements Invariant {
 
     @Override
     public void checkCommit(AppliedCommit commit) {
+        purgeSelections.observeCommit(commit);
         for (AppliedCommit.TaskChange change : commit.changes()) {
             CommittedTask task = change.task();
             TaskRecord before = change.before();
@@ -114,7 +115,7 @@ final class FencedAttempts implements Invariant {
 
     /** A leased task can be the successor of a dead-lettered one. */
     private boolean mayCancelLease(CommittedTask task) {
-        if (purgedQueues.contains(task.getCurrentQueue().getName())) return true;
+        if (purgeSelections.includesTask(task)) return true;
         return cancellationsWithAllowLeased.stream()
                 .anyMatch(repair -> repair.getTaskKey().equals(task.getCurrentTaskKey())
                         || (repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS
@@ -154,8 +155,7 @@ final class FencedAttempts implements Invariant {
     @Override
     public Consumer<Response> observeRequest(Request request) {
         if (request.getRepairTask().getAllowLeased()) cancellationsWithAllowLeased.add(request.getRepairTask());
-        if (request.getRepairTasks().getAllStates())
-            purgedQueues.add(request.getRepairTasks().getQueue());
+        if (request.getRepairTasks().getAllStates()) return purgeSelections.observePurge(request.getRepairTasks());
         TaskRecord.Outcome outcome = switch (request.getOperationCase()) {
             case COMPLETE_TASK -> TaskRecord.Outcome.COMPLETED;
             case FAIL_TASK -> TaskRecord.Outcome.FAILED;

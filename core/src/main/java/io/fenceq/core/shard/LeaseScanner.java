@@ -65,11 +65,15 @@ final class LeaseScanner {
 
     /** Sends notices of the leases of {@code sessionIds} and {@code gatewayIds} that may not be in memory. */
     void requestNotices(Set<Long> sessionIds, Set<Long> gatewayIds) {
-        if (!mayOmitLeases && omittedDeadlineMillis == Long.MAX_VALUE) return;
+        if (!mayHaveOmittedLeases()) return;
         if (omittedGatewayIds.removeAll(gatewayIds) || nextPass.sessionIds.size() + sessionIds.size() > MAX_SESSION_IDS)
             nextPass.notifiesAllSessions = true;
         else nextPass.sessionIds.addAll(sessionIds);
         schedulePass();
+    }
+
+    boolean mayHaveOmittedLeases() {
+        return mayOmitLeases || omittedDeadlineMillis != Long.MAX_VALUE;
     }
 
     boolean hasPendingNotices() {

@@ -70,8 +70,8 @@ public final class Shard {
                 new ForeignShardReader(resources.pipelines, this::isClosed),
                 resources.rowKeys,
                 resources.partitions.leaseBudget);
-        leaseRenewal = new ShardLeaseRenewal(context, tenure, lifecycle.deadlines);
         leaseScanner = new LeaseScanner(this);
+        leaseRenewal = new ShardLeaseRenewal(context, tenure, lifecycle.deadlines, leaseScanner);
     }
 
     public int getId() {

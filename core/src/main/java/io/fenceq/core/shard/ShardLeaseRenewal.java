@@ -15,12 +15,14 @@ final class ShardLeaseRenewal {
     private final Context context;
     private final Tenure tenure;
     private final TaskDeadlines deadlines;
+    private final LeaseScanner leaseScanner;
     private final Timers.Timer renewalTimer;
 
-    ShardLeaseRenewal(Context context, Tenure tenure, TaskDeadlines deadlines) {
+    ShardLeaseRenewal(Context context, Tenure tenure, TaskDeadlines deadlines, LeaseScanner leaseScanner) {
         this.context = context;
         this.tenure = tenure;
         this.deadlines = deadlines;
+        this.leaseScanner = leaseScanner;
         renewalTimer = context.timers.create(this::renewShardLease);
     }
 
@@ -34,7 +36,8 @@ final class ShardLeaseRenewal {
     }
 
     private void renewShardLease() {
-        long intervalNanos = deadlines.isEmpty() ? IDLE_RENEWAL_INTERVAL_NANOS : BUSY_RENEWAL_INTERVAL_NANOS;
+        boolean isIdle = deadlines.isEmpty() && !leaseScanner.mayHaveOmittedLeases();
+        long intervalNanos = isIdle ? IDLE_RENEWAL_INTERVAL_NANOS : BUSY_RENEWAL_INTERVAL_NANOS;
         long idleNanos = context.getNanos() - tenure.getLastSealNanos();
         if (idleNanos > intervalNanos - BUSY_RENEWAL_INTERVAL_NANOS / 2) tenure.renewLease();
         scheduleRenewal();

@@ -7,6 +7,6 @@
 **Fix.** The newest partitions, up to an eighth of the limit, are not evicted. That alone served 2 of 10 queues in the test:
 a reloaded partition misses its first turn, because it must read an index page. So a selector also keeps one such partition until its next turn.
 
-**Cost.** The limit is exceeded by that much while all other partitions are in use. A partition can still lose its turn if the owner loads more than that between two credits.
+**Cost.** The limit is exceeded by that much while all other partitions are in use. That [did not suffice](evicted-queue-misses-turns.md) if the owner loaded more between two credits.
 
 **Test.** `OwnerMemoryScenarioTest.servesEvictedQueuesBesideABacklog`.

@@ -13,6 +13,6 @@ Refusing new partitions at a limit was rejected: it does not bound a takeover, a
 With a limit of 0, the existing tests showed two further faults. A hand-out that restarts its lease needs the partition of the task's first queue, and now pins it.
 And an owner retracted its answer to a poll's probe while the tasks were being read, so the poll returned nothing; that answer now stays.
 
-**Cost.** No format or protocol change. Beyond the limits, dispatch needs more reads, leases expire later, and rankings are partial. A queue with an evicted partition still takes about 400 bytes (calculated), without a limit on their number.
+**Cost.** No format or protocol change. Beyond the limits, dispatch needs more reads, and leases expire later. A queue with an evicted partition still takes about 600 bytes (calculated, with [its metrics](metrics-omit-evicted-partitions.md)), without a limit on their number.
 
 **Test.** `OwnerMemoryScenarioTest`, with an expected failure for those queues. A third of the random simulations have limits of one partition and three leases.

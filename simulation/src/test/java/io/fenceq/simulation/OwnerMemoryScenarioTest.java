@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultiset;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
@@ -26,7 +28,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the objects that a broker retains. The scenario has no row cache, so all of them are pinned. */
 class OwnerMemoryScenarioTest {
@@ -89,7 +94,7 @@ class OwnerMemoryScenarioTest {
         Backlog backlog =
                 scenario.call(scenario.getOwner(), query).getGetCluster().getBacklog();
         assertEquals(queueCount, backlog.getCounts().getReady());
-        assertTrue(backlog.getPartial());
+        assertFalse(backlog.getPartial());
         assertEquals(1, completeAllTasks(scenario, scenario.getOwner(), "queue7"));
 
         scenario.crashOwner();
@@ -113,14 +118,53 @@ class OwnerMemoryScenarioTest {
 
         Set<String> servedQueues = new HashSet<>();
         for (int index = 0; index < 40; index++) {
-            scenario.scheduler.runFor(300 * MILLI);
-            LeasedTask task =
-                    scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasks(0);
-            servedQueues.add(task.getQueue());
-            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task))
-                    .hasCompleteTask());
+            servedQueues.add(completeNextTask(scenario, poll));
         }
         assertEquals(11, servedQueues.size(), servedQueues::toString);
+    }
+
+    /** Between two credits, the owner loads more partitions than it keeps. A lease keeps the backlog in memory. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesEveryQueueFarBeyondTheLimitOnPartitions(boolean receivesEnqueues) {
+        var scenario = Scenario.createBeyondPartitionLimit(1);
+        scenario.createQueueWithTasks("pay.bulk", 60);
+        scenario.leaseTaskForAnHour("pay.bulk");
+        for (int index = 0; index < 8; index++) scenario.createQueueWithTasks("pay." + index, 20);
+        for (int index = 0; index < 30; index++) scenario.createQueueWithTasks("other" + index, 1);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("pay.*");
+
+        Multiset<String> servedQueues = TreeMultiset.create();
+        for (int turn = 0; turn < 54; turn++) {
+            servedQueues.add(completeNextTask(scenario, poll));
+            if (receivesEnqueues) scenario.enqueueToQueue("pay.7", 1);
+            for (int index = 0; index < 30; index++) scenario.enqueueToQueue("other" + index, 1);
+        }
+
+        assertEquals(9, servedQueues.elementSet().size(), servedQueues::toString);
+        for (String queue : servedQueues.elementSet())
+            assertTrue(servedQueues.count(queue) >= 2, servedQueues::toString);
+    }
+
+    /** Every shard has leases, but an owner holds only three. A takeover lengthens them by the unsaved shard time. */
+    @Test
+    void savesTheTimeOfAShardWhoseLeasesAreAllOmitted() {
+        var scenario = new Scenario(2, 8, 1, /* limitFactor= */ 0.002);
+        for (int index = 0; index < 32; index++) {
+            scenario.createQueueWithTasks("leased" + index, 1);
+            scenario.leaseTaskForAnHour("leased" + index);
+        }
+        scenario.crashOwner();
+        scenario.scheduler.runFor(5 * SECOND);
+
+        for (int interval = 0; interval < 5; interval++) {
+            List<Long> sequences = listCommitSequences(scenario);
+            scenario.scheduler.runFor(2 * SECOND);
+            List<Long> laterSequences = listCommitSequences(scenario);
+            for (int shard = 0; shard < sequences.size(); shard++)
+                assertTrue(laterSequences.get(shard) > sequences.get(shard), "no commit in 2 s in shard=" + shard);
+        }
     }
 
     @Test
@@ -132,6 +176,22 @@ class OwnerMemoryScenarioTest {
         KnownIssue.expectFailure(
                 "grows with queueCount",
                 () -> assertTrue(laterRecordCount <= recordCount, "recordCount grows with queueCount"));
+    }
+
+    /** Returns the queue of the task that {@code poll} gets after 300 ms. */
+    private static String completeNextTask(Scenario scenario, Request.Builder poll) {
+        scenario.scheduler.runFor(300 * MILLI);
+        LeasedTask task =
+                scenario.call(scenario.getOwner(), poll).getLeaseTasks().getTasks(0);
+        assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task))
+                .hasCompleteTask());
+        return task.getQueue();
+    }
+
+    private static List<Long> listCommitSequences(Scenario scenario) {
+        return IntStream.range(0, scenario.cluster.getTopology().shardCount())
+                .mapToObj(shard -> scenario.store.getState().getLease(shard).lastSequence())
+                .toList();
     }
 
     private static Scenario createQueuesWithoutWorkers(int queueCount) {

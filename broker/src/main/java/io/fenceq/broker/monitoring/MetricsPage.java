@@ -96,6 +96,10 @@ final class MetricsPage {
 
     private void createBacklogGauges(Backlog backlog) {
         addGauge("fenceq_partitions", "Stored queue partitions that this broker owns.", backlog.getPartitionCount());
+        addGauge(
+                "fenceq_backlog_partial",
+                "1 while the ages and the counts by queue lack evicted partitions that are still being read.",
+                backlog.getPartial() ? 1 : 0);
         addFractionalGauge(
                 "fenceq_oldest_ready_task_age_seconds",
                 "How long the next task to be handed out has been ready; the maximum over unpaused partitions.",

@@ -9,7 +9,9 @@ import com.google.common.collect.Iterators;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.BacklogQuery;
 import io.fenceq.core.proto.PartitionTotals;
+import io.fenceq.core.shard.partition.EvictedBacklog;
 import io.fenceq.core.shard.partition.EvictedPartitions;
+import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.BacklogOrder;
@@ -52,7 +54,7 @@ public final class BacklogSum {
     private long partitionCount;
     private long pausedReadyCount;
     private int shardCount;
-    /** Whether the rankings and the age of the oldest task omit evicted partitions. */
+    /** Whether the rankings and the age of the oldest task lack a partition that has yet to be read. */
     private boolean isPartial;
 
     public static BacklogSum sumBacklogs(List<Backlog> backlogs) {
@@ -83,23 +85,57 @@ public final class BacklogSum {
 
     void addPartition(QueuePartition partition, long oldestReadyMillis) {
         partitionCount++;
-        boolean isPartitioned = partition.getPartitionCount() > 1;
-        Tally tally = isPartitioned
-                ? talliesByQueue.computeIfAbsent(partition.getQueueName(), Tally::new)
-                : new Tally(partition.getQueueName());
-        tally.isPartitioned = isPartitioned;
-        if (isPartitioned) tally.countPartition(partition);
+        Tally tally = getTally(
+                partition.getQueueName(),
+                partition.getQueueId(),
+                partition.getDescriptor().getGroup().getFirstShard(),
+                partition.getPartitionCount());
+        tally.countedPartitionCount++;
         tally.isPaused = partition.isPaused();
         tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getRecentFailureCount());
         tally.addPartition(partition, oldestReadyMillis);
         total.addPartition(partition, tally.isPaused ? 0 : oldestReadyMillis);
         if (tally.isPaused) pausedReadyCount += partition.countTasks(TaskState.READY);
+        keepTallyIfRanked(tally);
+    }
+
+    /** The totals get the counts of these partitions from {@link #addEvictedPartitions}. */
+    void addEvictedBacklog(EvictedBacklog backlog, long nowNanos) {
+        EvictedQueue queue = backlog.queue;
+        Tally tally = getTally(queue.name, queue.queueId, queue.firstShard, queue.partitionCount);
+        if (tally.countedPartitionCount == 0) tally.isPaused = queue.isPaused();
+        tally.countedPartitionCount += backlog.partitionCount;
+        tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getRecentFailureCount(nowNanos));
+        tally.addTasks(backlog::countTasks, backlog.continuedCount);
+        tally.oldestReadyMillis = Math.max(tally.oldestReadyMillis, backlog.getOldestReadyMillis(nowNanos));
+        if (!tally.isPaused) total.oldestReadyMillis = Math.max(total.oldestReadyMillis, tally.oldestReadyMillis);
+        keepTallyIfRanked(tally);
+    }
+
+    void markPartial() {
+        isPartial = true;
+    }
+
+    private Tally getTally(String queue, long queueId, int firstShard, int queuePartitionCount) {
+        if (queuePartitionCount <= 1) return new Tally(queue);
+        Tally tally = talliesByQueue.computeIfAbsent(queue, Tally::new);
+        tally.isPartitioned = true;
+        if (tally.coverage == null) {
+            tally.coverage = PartitionCoverage.newBuilder()
+                    .setQueueId(queueId)
+                    .setFirstShard(firstShard)
+                    .setPartitionCount(queuePartitionCount)
+                    .build();
+        }
+        return tally;
+    }
+
+    private void keepTallyIfRanked(Tally tally) {
         if (tally.countUnfinished() + tally.deadLettered + tally.recentFailureCount > 0)
             talliesByQueue.put(tally.queue, tally);
     }
 
     void addEvictedPartitions(EvictedPartitions evicted) {
-        isPartial |= !evicted.isEmpty();
         pausedReadyCount += evicted.getPausedReadyCount();
         total.addTasks(evicted::countTasks, evicted.getContinuedCount());
     }
@@ -247,16 +283,6 @@ public final class BacklogSum {
 
         long countUnfinished() {
             return waiting + ready + leased + delayed + blocked;
-        }
-
-        void countPartition(QueuePartition partition) {
-            countedPartitionCount++;
-            if (coverage != null) return;
-            coverage = PartitionCoverage.newBuilder()
-                    .setQueueId(partition.getQueueId())
-                    .setFirstShard(partition.getDescriptor().getGroup().getFirstShard())
-                    .setPartitionCount(partition.getPartitionCount())
-                    .build();
         }
 
         void addCoverage(PartitionCoverage addedCoverage) {

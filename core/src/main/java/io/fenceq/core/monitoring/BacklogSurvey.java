@@ -6,6 +6,8 @@ import static io.fenceq.core.common.Context.SECOND;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.partition.EvictedBacklog;
+import io.fenceq.core.shard.partition.EvictedQueues;
 import io.fenceq.core.shard.partition.QueuePartition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,19 +28,26 @@ final class BacklogSurvey {
     private static final int PAGE_READ_COST = 1;
     /** The time that the index pages get to arrive before the partitions are visited once more. */
     private static final long PAGE_READ_DELAY_NANOS = 20 * MILLISECOND;
+    /** The reads of evicted partitions continue after this timeout, for the next survey. */
+    private static final long EVICTED_READ_TIMEOUT_NANOS = 500 * MILLISECOND;
 
+    private final Context context;
+    private final EvictedQueues evictedQueues;
     private final Supplier<List<Shard>> listShards;
     private final Timers.Timer stepTimer;
     private final Timers.Timer expiryTimer;
     private final ArrayDeque<Shard> remainingShards = new ArrayDeque<>();
     private final ArrayDeque<QueuePartition> remainingPartitions = new ArrayDeque<>();
+    private final ArrayDeque<EvictedBacklog> remainingBacklogs = new ArrayDeque<>();
     private List<Consumer<BacklogSum>> callbacks = new ArrayList<>();
     private BacklogSum sum = new BacklogSum();
     private boolean hasMissingPages;
     private boolean isSecondPass;
     private boolean isResultCurrent;
 
-    BacklogSurvey(Context context, Supplier<List<Shard>> listShards) {
+    BacklogSurvey(Context context, Supplier<List<Shard>> listShards, EvictedQueues evictedQueues) {
+        this.context = context;
+        this.evictedQueues = evictedQueues;
         this.listShards = listShards;
         stepTimer = context.timers.create(this::visitPartitions);
         expiryTimer = context.timers.create(this::discardResult);
@@ -53,7 +62,10 @@ final class BacklogSurvey {
         callbacks.add(callback);
         if (callbacks.size() > 1) return;
         isSecondPass = false;
-        startPass(0);
+        startPass(EVICTED_READ_TIMEOUT_NANOS);
+        evictedQueues.completeBacklogs(() -> {
+            if (!callbacks.isEmpty()) stepTimer.scheduleWithin(0);
+        });
     }
 
     private void startPass(long delayNanos) {
@@ -64,24 +76,23 @@ final class BacklogSurvey {
     }
 
     private boolean isPassFinished() {
-        return remainingShards.isEmpty() && remainingPartitions.isEmpty();
+        return remainingShards.isEmpty() && remainingPartitions.isEmpty() && remainingBacklogs.isEmpty();
     }
 
     private void visitPartitions() {
         for (int cost = 0; cost < MAX_STEP_COST && !isPassFinished(); cost++) {
             QueuePartition partition = remainingPartitions.poll();
-            if (partition == null) {
-                Shard shard = remainingShards.remove();
-                if (!shard.isOpen()) continue;
-                sum.countShard();
-                sum.addIdlePartitions(shard.computeOtherTotals());
-                sum.addEvictedPartitions(shard.partitions.evicted);
-                remainingPartitions.addAll(shard.getPartitions());
-            } else {
-                long oldestReadyMillis = partition.isEvicted() ? 0 : partition.readyTasks.findOldestReadyMillis();
+            if (partition != null) {
+                long oldestReadyMillis = partition.readyTasks.findOldestReadyMillis();
                 hasMissingPages |= oldestReadyMillis < 0;
                 if (oldestReadyMillis < 0) cost += PAGE_READ_COST;
                 sum.addPartition(partition, oldestReadyMillis);
+            } else if (!remainingBacklogs.isEmpty()) {
+                sum.addEvictedBacklog(remainingBacklogs.remove(), context.getNanos());
+            } else if (evictedQueues.isEmpty()) {
+                addShard(remainingShards.remove());
+            } else {
+                restartWithAllShards();
             }
         }
         if (!isPassFinished()) {
@@ -90,8 +101,26 @@ final class BacklogSurvey {
             isSecondPass = true;
             startPass(PAGE_READ_DELAY_NANOS);
         } else {
+            if (hasMissingPages && !evictedQueues.isEmpty()) sum.markPartial();
             publishResult();
         }
+    }
+
+    private void addShard(Shard shard) {
+        if (!shard.isOpen()) return;
+        sum.countShard();
+        sum.addIdlePartitions(shard.computeOtherTotals());
+        sum.addEvictedPartitions(shard.partitions.evicted);
+        remainingPartitions.addAll(shard.getPartitions());
+    }
+
+    /** An evicted backlog spans shards. Listing all at one instant counts each partition once, even if it moves later. */
+    private void restartWithAllShards() {
+        sum = new BacklogSum();
+        remainingShards.clear();
+        listShards.get().forEach(this::addShard);
+        evictedQueues.listBacklogs().forEach(remainingBacklogs::add);
+        if (!evictedQueues.areBacklogsComplete()) sum.markPartial();
     }
 
     private void discardResult() {

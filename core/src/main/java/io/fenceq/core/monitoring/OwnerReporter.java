@@ -4,6 +4,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.proto.DescribeOwner;
 import io.fenceq.core.proto.OwnerReport;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.partition.EvictedQueues;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,9 +15,9 @@ public final class OwnerReporter {
     private final BacklogSurvey backlogSurvey;
     private final StoreCheck storeCheck;
 
-    public OwnerReporter(Context context, Supplier<List<Shard>> listOpenShards) {
+    public OwnerReporter(Context context, Supplier<List<Shard>> listOpenShards, EvictedQueues evictedQueues) {
         this.context = context;
-        backlogSurvey = new BacklogSurvey(context, listOpenShards);
+        backlogSurvey = new BacklogSurvey(context, listOpenShards, evictedQueues);
         storeCheck = new StoreCheck(context, listOpenShards);
     }
 

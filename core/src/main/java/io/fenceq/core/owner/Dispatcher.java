@@ -51,6 +51,8 @@ final class Dispatcher {
     private List<Integer> slowGroups = List.of();
     private int reservedCount;
     private long reservedBytes;
+    /** The sum over all selectors, which maintain it. */
+    int retainedPartitionCount;
 
     Dispatcher(Context context, AdmissionControl admissionControl) {
         this.admissionControl = admissionControl;
@@ -235,8 +237,9 @@ final class Dispatcher {
                 pull.returnUnusedCredits();
             } else if (!leaseTask(partition, pull)) {
                 index.markLoading(partition);
-            } else if (pull.getPull().getAllowsPrefetch()) {
-                pollTurns.requestPull(partition);
+            } else {
+                index.endTurn(partition);
+                if (pull.getPull().getAllowsPrefetch()) pollTurns.requestPull(partition);
             }
         }
         if (subscription.hasCredits()) subscription.getNextPull().endTurn();

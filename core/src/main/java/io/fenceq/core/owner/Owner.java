@@ -88,7 +88,7 @@ public final class Owner {
                 context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         outbox = new FrameWriter.Outbox(context);
         noticeTimer = context.timers.create(this::sendLeaseNotices);
-        reporter = new OwnerReporter(context, this::listOpenShards);
+        reporter = new OwnerReporter(context, this::listOpenShards, resources.partitions.evictedQueues);
         appliedView = membership.getView();
         membership.addListener(this::applyPlacement);
         new StoreGroupMonitor(context, pipelines, membership::isViewFresh, new StoreGroupListener()).start();

@@ -8,6 +8,7 @@ import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class Selector {
 
     /** With this many partitions in memory, a selector loads evicted ones no faster than it leases tasks. */
     private static final int READ_AHEAD_PARTITIONS = 256;
+
+    /** The selectors of one owner retain this fraction of its limit on partitions. */
+    private static final int RETAINED_FRACTION_DIVISOR = 8;
 
     private static final int LOADS_WITHOUT_READY_PARTITION = 8;
     private static final long LOAD_RETRY_DELAY_NANOS = 10 * MILLISECOND;
@@ -46,6 +50,8 @@ final class Selector {
     /** Partitions that have ready tasks, but await an index page. */
     private final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>(2);
 
+    /** Partitions that were loaded for their turn. They stay in memory until they have handed out a task. */
+    private final Set<QueuePartition> retainedPartitions = new LinkedHashSet<>(2);
     // Each subscription is in one of these three sets. An active one has this selector in its
     // activeSelectors, and an idle one in its idleSelectors. An idle one has no credit; a credit holder may have some.
     private final Set<Subscription> activeSubscriptions = new LinkedHashSet<>(2);
@@ -55,7 +61,7 @@ final class Selector {
     /** Subscriptions with a pull that ends once {@link #loadingPartitions} is empty. */
     private final Set<Subscription> pageWaiters = new LinkedHashSet<>(2);
 
-    /** One partition that missed its turn, usually for its first index page. It stays in memory until its next turn. */
+    /** One partition that missed its turn, or that a request has reloaded. It stays in memory until its next turn. */
     private @Nullable QueuePartition deferredPartition;
 
     boolean isChanged;
@@ -83,6 +89,7 @@ final class Selector {
         readyPartitions.clear();
         slowPartitions.clear();
         evictedQueues.clear();
+        List.copyOf(retainedPartitions).forEach(this::releasePartition);
         return true;
     }
 
@@ -115,7 +122,23 @@ final class Selector {
         if (!isSlow && readyPartitions.isEmpty() && !slowPartitions.isEmpty())
             activeSubscriptions.forEach(dispatcher::markChanged);
         getPartitions(isSlow).add(partition);
+        if (partition.reloadCause == QueuePartition.ReloadCause.SELECTOR) {
+            if (countRetainablePartitions() > 0 && retainedPartitions.add(partition))
+                dispatcher.retainedPartitionCount++;
+        } else if (partition.reloadCause != null && deferredPartition == null) {
+            deferredPartition = partition;
+        }
         dispatcher.markChanged(this);
+    }
+
+    void releasePartition(QueuePartition partition) {
+        if (retainedPartitions.remove(partition)) dispatcher.retainedPartitionCount--;
+    }
+
+    /** Every selector may retain one partition, even if others use the whole limit. */
+    private int countRetainablePartitions() {
+        int maxCount = dispatcher.context.options.getMaxPartitions() / RETAINED_FRACTION_DIVISOR;
+        return Math.max(maxCount - dispatcher.retainedPartitionCount, retainedPartitions.isEmpty() ? 1 : 0);
     }
 
     void reclassifyPartition(QueuePartition partition) {
@@ -141,6 +164,7 @@ final class Selector {
 
     void removePartition(QueuePartition partition) {
         if (partition.equals(deferredPartition)) deferredPartition = null;
+        releasePartition(partition);
         stopLoading(partition);
         getPartitions(dispatcher.isSlow(partition)).remove(partition);
         if (readyPartitions.isEmpty()) dispatcher.markChanged(this);
@@ -159,6 +183,7 @@ final class Selector {
     /** The next partition stays in memory, so that a selector without credits does not load and evict in a loop. */
     boolean needsPartition(QueuePartition partition) {
         return loadingPartitions.contains(partition)
+                || retainedPartitions.contains(partition)
                 || partition.equals(deferredPartition)
                 || partition.equals(Iterables.getFirst(getPartitions(dispatcher.isSlow(partition)), null));
     }
@@ -180,7 +205,11 @@ final class Selector {
         QueuePartition partition = partitions.iterator().next();
         if (partition.equals(deferredPartition)) deferredPartition = null;
         if (partitions.size() > 1 && partitions.remove(partition)) partitions.add(partition);
-        loadEvictedPartitions(partitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1);
+        if (evictedQueues.isEmpty()) return partition;
+        int loadCount = partitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1;
+        // A partition that is not retained can be evicted before its turn, so it only replaces a drained one.
+        boolean isLastTask = partition.countTasks(TaskState.READY) == 1 && partition.countTasks(TaskState.WAITING) == 0;
+        loadEvictedPartitions(isLastTask ? loadCount : Math.min(loadCount, countRetainablePartitions()));
         return partition;
     }
 

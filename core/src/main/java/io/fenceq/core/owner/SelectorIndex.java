@@ -79,6 +79,13 @@ final class SelectorIndex {
         for (Selector selector : entry.selectors) selector.markLoading(partition);
     }
 
+    /** {@code partition} has handed out a task. */
+    void endTurn(QueuePartition partition) {
+        if (partition.reloadCause == null) return;
+        partition.reloadCause = null;
+        getSelectors(partition).forEach(selector -> selector.releasePartition(partition));
+    }
+
     void removePartition(QueuePartition partition) {
         Entry entry = entriesByPartition.remove(partition);
         if (entry == null) return;

@@ -25,7 +25,7 @@ public final class ShardResources {
     public final StorePipelines pipelines;
     public final RowKeys rowKeys = new RowKeys();
     final RowResources storage;
-    final PartitionResources partitions;
+    public final PartitionResources partitions;
     final List<OperationMemory> operationMemoryByGroup;
 
     /** A check can scan the catalog, so its success is remembered. */

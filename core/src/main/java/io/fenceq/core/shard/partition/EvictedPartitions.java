@@ -22,11 +22,12 @@ import java.util.stream.Stream;
 public final class EvictedPartitions {
     private static final int MAX_PENDING_LOADS = 16;
 
-    private final Partitions partitions;
+    final Partitions partitions;
     private final EvictedQueues queues;
     private final int shardId;
     private final long[] taskCounts = new long[TaskState.SCHEDULED_VALUE + 1];
     private final Multiset<QueueDescriptor> replayDescriptors = LinkedHashMultiset.create();
+    private final LongSet queueIdsLoadingForSelectors = new LongLinkedOpenHashSet(0);
     /** The partitions with ready tasks that were evicted before the shard opened. */
     private LongSet unpublishedQueueIds = new LongLinkedOpenHashSet(0);
 
@@ -92,6 +93,7 @@ public final class EvictedPartitions {
         EvictedQueue queue = queues.getOrAddQueue(partition.getDescriptor());
 
         queue.setFlag(Flag.EVICTED, shardId, true);
+        queue.addToBacklog(partition);
         queue.setFlag(Flag.SCHEDULED, shardId, partition.countTasks(TaskState.SCHEDULED) > 0);
         if (partition.countTasks(TaskState.READY) == 0 || partition.isPaused()) return;
         if (partitions.operations.isShardOpen()) queue.setFlag(Flag.READY, shardId, true);
@@ -106,32 +108,32 @@ public final class EvictedPartitions {
         EvictedQueue queue = requireNonNull(queues.findQueue(partition.getQueueId()));
 
         unpublishedQueueIds.remove(queue.queueId);
-        clearFlags(queue);
+        partition.reloadCause = queueIdsLoadingForSelectors.remove(queue.queueId)
+                ? QueuePartition.ReloadCause.SELECTOR
+                : QueuePartition.ReloadCause.OTHER;
+        queue.removeReloadedPartition(partition);
         if (isEmpty()) queues.partitionsByShardId.remove(shardId);
     }
 
     /** Does nothing while the shard is not open, or has too many loads pending. */
-    void startLoad(long queueId) {
+    void startLoad(long queueId, boolean isForSelector) {
         if (pendingLoadCount == MAX_PENDING_LOADS
                 || !partitions.operations.isShardOpen()
                 || partitions.findPartition(queueId) != null) return;
         pendingLoadCount++;
+        if (isForSelector) queueIdsLoadingForSelectors.add(queueId);
         partitions.operations.startLoad(queueId, () -> pendingLoadCount--);
     }
 
     void close() {
-        listQueues().toList().forEach(this::clearFlags);
+        listQueues().toList().forEach(queue -> queue.removeClosedPartition(shardId));
+        queues.backlogReader.removeReads(partitions.storage);
         queues.partitionsByShardId.remove(shardId);
         partitionCount = 0;
     }
 
     private Stream<EvictedQueue> listQueuesWithFlag(Flag flag) {
         return isEmpty() ? Stream.empty() : queues.getQueues().stream().filter(queue -> queue.hasFlag(flag, shardId));
-    }
-
-    private void clearFlags(EvictedQueue queue) {
-        for (Flag flag : Flag.values()) queue.setFlag(flag, shardId, false);
-        queues.publishQueue(queue);
     }
 
     private void addCounts(QueuePartition partition, int sign) {

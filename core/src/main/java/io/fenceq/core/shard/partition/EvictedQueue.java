@@ -2,16 +2,23 @@ package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.proto.PartitionRecord;
+import io.fenceq.core.proto.PartitionRecordOrBuilder;
 import io.fenceq.core.proto.QueueDescriptor;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/** What an owner keeps of one queue's evicted partitions: the queue's identity, and three bits per partition. */
+/** What an owner keeps of one queue's evicted partitions: the queue's identity and backlog, and five bits per partition. */
 public final class EvictedQueue {
     enum Flag {
         EVICTED,
         SCHEDULED,
         /** The shard is open, and the partition has ready tasks and is not paused. */
-        READY
+        READY,
+        /** The backlog lacks the partition's counts. */
+        UNCOUNTED,
+        /** The backlog lacks the age of the partition's first ready task, and possibly its counts. */
+        UNMEASURED
     }
 
     public final long queueId;
@@ -19,10 +26,16 @@ public final class EvictedQueue {
     public final long groupId;
     public final String groupName;
     public final int partitionCount;
+    public final int firstShard;
     private final EvictedQueues queues;
-    private final int firstShard;
     private final BitSet flags = new BitSet();
     private int nextLoadIndex;
+    private EvictedBacklog backlog = new EvictedBacklog(this);
+    /** The shard from which the backlog has its age, or -1. */
+    private int oldestShardId = -1;
+
+    private boolean isPaused;
+    private @Nullable RecentFailures recentFailures;
 
     EvictedQueue(EvictedQueues queues, QueueDescriptor descriptor) {
         this.queues = queues;
@@ -49,12 +62,96 @@ public final class EvictedQueue {
         return Math.floorMod(shardId - firstShard, queues.shardCount);
     }
 
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    /** See {@link QueuePartition#getRecentFailureCount}. */
+    public int getRecentFailureCount(long nowNanos) {
+        return RecentFailures.getMaxFailureCount(recentFailures, nowNanos);
+    }
+
+    EvictedBacklog getBacklog() {
+        return backlog;
+    }
+
+    void addToBacklog(QueuePartition partition) {
+        isPaused = partition.isPaused();
+        if (partition.getRecentFailureCount() >= getRecentFailureCount(partition.partitions.storage.context.getNanos()))
+            recentFailures = partition.recentFailures;
+        setFlag(Flag.UNCOUNTED, partition.getShardId(), true);
+        recordMeasurement(partition.getShardId(), encodeCounts(partition), partition.readyTasks.getFirstReadyNanos());
+    }
+
+    /** {@code firstReadyNanos} is as in {@link ReadyTasks#getFirstReadyNanos}. */
+    void recordMeasurement(int shardId, PartitionRecordOrBuilder record, long firstReadyNanos) {
+        if (hasFlag(Flag.UNCOUNTED, shardId)) backlog = backlog.withPartition(record, 1);
+        boolean isAgeKnown = firstReadyNanos != ReadyTasks.UNKNOWN_READY_TIME;
+        if (isAgeKnown && firstReadyNanos < backlog.firstReadyNanos) {
+            backlog = backlog.withFirstReadyNanos(firstReadyNanos);
+            oldestShardId = shardId;
+        }
+        setFlag(Flag.UNCOUNTED, shardId, false);
+        setFlag(Flag.UNMEASURED, shardId, !isAgeKnown);
+        queues.backlogReader.updateQueue(this);
+    }
+
+    /** {@code partition} has been read again. It takes back what its rows do not store. */
+    void removeReloadedPartition(QueuePartition partition) {
+        int shardId = partition.getShardId();
+        queues.backlogReader.invalidateRead(shardId, this);
+        if (!hasFlag(Flag.UNCOUNTED, shardId)) backlog = backlog.withPartition(encodeCounts(partition), -1);
+        if (shardId == oldestShardId) partition.readyTasks.restoreFirstReadyNanos(backlog.firstReadyNanos);
+        removePartition(shardId);
+        if (isEmpty()) partition.recentFailures = recentFailures;
+    }
+
+    /** The partition's part of the backlog is unknown, so the others must be counted again. */
+    void removeClosedPartition(int shardId) {
+        if (!hasFlag(Flag.UNCOUNTED, shardId)) {
+            backlog = new EvictedBacklog(this).withFirstReadyNanos(backlog.firstReadyNanos);
+            setFlagOfEvictedPartitions(Flag.UNCOUNTED);
+            setFlagOfEvictedPartitions(Flag.UNMEASURED);
+        }
+        removePartition(shardId);
+    }
+
+    private void removePartition(int shardId) {
+        for (Flag flag : Flag.values()) setFlag(flag, shardId, false);
+        if (shardId == oldestShardId) {
+            oldestShardId = -1;
+            backlog = backlog.withFirstReadyNanos(ReadyTasks.NO_READY_TASK);
+            setFlagOfEvictedPartitions(Flag.UNMEASURED);
+        }
+        queues.backlogReader.updateQueue(this);
+        queues.publishQueue(this);
+    }
+
+    private void setFlagOfEvictedPartitions(Flag flag) {
+        for (int index = findIndex(Flag.EVICTED, 0); index >= 0; index = findIndex(Flag.EVICTED, index + 1))
+            flags.set(getOffset(flag) + index);
+    }
+
+    private static PartitionRecordOrBuilder encodeCounts(QueuePartition partition) {
+        PartitionRecord.Builder record = PartitionRecord.newBuilder();
+        partition.counters.encode(record);
+        return record;
+    }
+
+    int findUnmeasuredIndex(int fromIndex) {
+        return findIndex(Flag.UNMEASURED, fromIndex);
+    }
+
+    int getShardId(int partitionIndex) {
+        return (firstShard + partitionIndex) % queues.shardCount;
+    }
+
     void loadPartition(Flag flag) {
         int index = findIndex(flag, nextLoadIndex);
         if (index < 0) index = findIndex(flag, 0);
         checkState(index >= 0, "queueId=%s has no partition with flag=%s", queueId, flag);
         nextLoadIndex = index + 1;
-        queues.loadPartition((firstShard + index) % queues.shardCount, queueId);
+        queues.loadPartition(getShardId(index), queueId, flag == Flag.READY);
     }
 
     boolean isEmpty() {
@@ -72,10 +169,10 @@ public final class EvictedQueue {
         flags.set(getOffset(flag) + index, value);
     }
 
-    /** Returns the first partition index from {@code fromIndex} on that has {@code flag}, or a negative number. */
+    /** Returns the first partition index from {@code fromIndex} on that has {@code flag}, or -1. */
     private int findIndex(Flag flag, int fromIndex) {
         int index = flags.nextSetBit(getOffset(flag) + fromIndex) - getOffset(flag);
-        return index < partitionCount ? index : -1;
+        return index >= 0 && index < partitionCount ? index : -1;
     }
 
     private int getOffset(Flag flag) {
@@ -83,6 +180,8 @@ public final class EvictedQueue {
             case EVICTED -> 0;
             case READY -> partitionCount;
             case SCHEDULED -> 2 * partitionCount;
+            case UNCOUNTED -> 3 * partitionCount;
+            case UNMEASURED -> 4 * partitionCount;
         };
     }
 }

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.shard.storage.ShardStorage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ public final class EvictedQueues {
     private static final int MAX_RESUMED_QUEUES = 100;
 
     final int shardCount;
+    final EvictedBacklogReader backlogReader = new EvictedBacklogReader(this);
     /** The shards that have evicted partitions. */
     final Map<Integer, EvictedPartitions> partitionsByShardId = new HashMap<>();
 
@@ -38,6 +41,28 @@ public final class EvictedQueues {
         this.listener = listener;
         shardCount = context.layout.getShardCount();
         resumeTimer = context.timers.create(this::resumeOldestQueues);
+    }
+
+    public boolean isEmpty() {
+        return queuesById.isEmpty();
+    }
+
+    public Stream<EvictedBacklog> listBacklogs() {
+        return getQueues().stream().map(EvictedQueue::getBacklog);
+    }
+
+    /** Returns false while {@link #listBacklogs} lacks the counts or the age of a partition. */
+    public boolean areBacklogsComplete() {
+        return backlogReader.isComplete();
+    }
+
+    /** Reads what the backlogs lack now. Calls {@code onEnd} afterwards, unless a later call has replaced it. */
+    public void completeBacklogs(Runnable onEnd) {
+        backlogReader.startPass(onEnd);
+    }
+
+    ShardStorage getStorage(int shardId) {
+        return requireNonNull(partitionsByShardId.get(shardId)).partitions.storage;
     }
 
     Collection<EvictedQueue> getQueues() {
@@ -62,8 +87,8 @@ public final class EvictedQueues {
         listener.accept(queue);
     }
 
-    void loadPartition(int shardId, long queueId) {
-        requireNonNull(partitionsByShardId.get(shardId)).startLoad(queueId);
+    void loadPartition(int shardId, long queueId, boolean isForSelector) {
+        requireNonNull(partitionsByShardId.get(shardId)).startLoad(queueId, isForSelector);
     }
 
     /** Starts to load up to {@code maxCount} partitions, from the queues in turn. */

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 public final class PartitionResources {
     public final LeaseBudget leaseBudget;
     final PermitPools permitPools;
-    final EvictedQueues evictedQueues;
+    public final EvictedQueues evictedQueues;
     final PartitionBudget partitionBudget;
 
     /** The size of all shards' {@link IdlePartitionCache}s. */

@@ -24,11 +24,18 @@ import org.jspecify.annotations.Nullable;
  * the tombstone that replaces both and keeps a delayed request from creating them again.
  */
 public final class QueuePartition extends Row {
+    public enum ReloadCause {
+        SELECTOR,
+        OTHER
+    }
 
     public final PartitionCounters counters = new PartitionCounters(this);
     public final ReadyTasks readyTasks;
     public final SharedDelay sharedDelay = new SharedDelay(this);
     public final PrepaidHandOuts prepaidHandOuts = new PrepaidHandOuts();
+
+    /** Why the partition returned from an eviction. Null if it was never evicted, or has handed out a task since. */
+    public @Nullable ReloadCause reloadCause;
 
     final Partitions partitions;
 
@@ -46,9 +53,11 @@ public final class QueuePartition extends Row {
     /** The totals at the time of loading or release, which those of the shard include. */
     private PartitionTotals countedTotals = PartitionTotals.getDefaultInstance();
 
-    private @Nullable RecentFailures recentFailures;
     /** The descriptor with its labels, only until it is written. */
     private @Nullable QueueDescriptor pendingLabelCopy;
+    /** An {@link EvictedQueue} keeps it during an eviction. */
+    @Nullable
+    RecentFailures recentFailures;
 
     /** Creates an absent partition. */
     QueuePartition(Partitions partitions, long queueId) {
@@ -92,7 +101,7 @@ public final class QueuePartition extends Row {
 
     /** Returns the highest failure count among the tasks that recently failed and were to be retried. */
     public int getRecentFailureCount() {
-        return recentFailures == null ? 0 : recentFailures.getMaxFailureCount(storage.context.getNanos());
+        return RecentFailures.getMaxFailureCount(recentFailures, storage.context.getNanos());
     }
 
     public void recordRetriedFailure(int failureCount) {

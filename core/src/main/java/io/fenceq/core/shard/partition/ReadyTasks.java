@@ -10,6 +10,7 @@ import io.fenceq.core.ratelimit.PartitionLimiter;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
 import io.fenceq.core.shard.storage.PagedIndex;
+import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -17,9 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The ready tasks of one partition, which are leased in the order of their IDs as the queue's rate limits allow. */
 public final class ReadyTasks {
+    static final long NO_READY_TASK = Long.MAX_VALUE;
+    static final long UNKNOWN_READY_TIME = Long.MIN_VALUE;
+
     private final Partitions partitions;
     private final QueuePartition partition;
     private long minTaskId;
+    /** The result of {@link #getFirstReadyNanos} while no index page is in memory. */
+    private long cachedFirstReadyNanos = UNKNOWN_READY_TIME;
+
     private boolean isClosed;
     private boolean isThrottled;
     private @Nullable PagedIndex pagedIndex;
@@ -72,6 +79,7 @@ public final class ReadyTasks {
         TaskPointer pointer = index.takeFirst();
         if (index.needsPage()) index.loadPage(this::notifyListener);
         if (pointer == null) return false;
+        cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         if (RecordCopies.hasCopy(pointer)) {
             if (bodyReadAhead == null) bodyReadAhead = new BodyReadAhead(partitions.storage, partition.getQueueId());
             bodyReadAhead.readAhead(pointer, index);
@@ -92,18 +100,38 @@ public final class ReadyTasks {
      * in memory, starts to read it and returns -1.
      */
     public long findOldestReadyMillis() {
-        if (countTasks() == 0) return 0;
+        long firstReadyNanos = getFirstReadyNanos();
+        if (firstReadyNanos != UNKNOWN_READY_TIME)
+            return computeAgeMillis(firstReadyNanos, partitions.storage.context.getNanos());
+        if (isClosed) return -1;
         PagedIndex index = getIndex();
-        TaskPointer first = index.peekFirst();
-        if (first != null) return getReadyNanos(first) / MILLISECOND;
         if (index.needsPage()) index.loadPage(this::notifyListener);
         return index.isComplete() ? 0 : -1;
     }
 
-    /** Returns how long a task has been ready. That time is stored in whole milliseconds, so this takes the middle. */
+    /** Returns how long a task has been ready. */
     public long getReadyNanos(TaskPointer pointer) {
-        long readyNanos = partitions.storage.tenure.toBrokerNanos(pointer.getReadyMillis()) + MILLISECOND / 2;
-        return Math.max(0, partitions.storage.context.getNanos() - readyNanos);
+        return Math.max(0, partitions.storage.context.getNanos() - toReadyTimeNanos(partitions.storage, pointer));
+    }
+
+    /** Returns when the next task to be handed out became ready, {@link #NO_READY_TASK} or {@link #UNKNOWN_READY_TIME}. */
+    long getFirstReadyNanos() {
+        if (countTasks() == 0) return NO_READY_TASK;
+        TaskPointer first = pagedIndex == null ? null : pagedIndex.peekFirst();
+        return first == null ? cachedFirstReadyNanos : toReadyTimeNanos(partitions.storage, first);
+    }
+
+    void restoreFirstReadyNanos(long nanos) {
+        cachedFirstReadyNanos = nanos;
+    }
+
+    /** The time at which a task became ready is stored in whole milliseconds, so this takes the middle. */
+    static long toReadyTimeNanos(ShardStorage storage, TaskPointer pointer) {
+        return storage.tenure.toBrokerNanos(pointer.getReadyMillis()) + MILLISECOND / 2;
+    }
+
+    static long computeAgeMillis(long readyTimeNanos, long nowNanos) {
+        return readyTimeNanos > nowNanos ? 0 : (nowNanos - readyTimeNanos) / MILLISECOND;
     }
 
     /** Returns whether the task is near the front. */
@@ -114,6 +142,7 @@ public final class ReadyTasks {
     }
 
     public void removeTask(TaskPointer pointer) {
+        cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         getIndex().remove(pointer);
     }
 
@@ -141,6 +170,7 @@ public final class ReadyTasks {
     void close() {
         // The last commit of a hand-over is encoded after the index is discarded.
         updateMinTaskId();
+        cachedFirstReadyNanos = getFirstReadyNanos();
         isClosed = true;
         partitions.resources.leaseBudget.cancelWait(partition);
         closeLimiter();

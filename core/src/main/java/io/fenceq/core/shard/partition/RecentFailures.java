@@ -2,6 +2,8 @@ package io.fenceq.core.shard.partition;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import org.jspecify.annotations.Nullable;
+
 /** The highest failure count among the tasks of one partition that recently failed and were to be retried. */
 final class RecentFailures {
     /** Several times the default limit on the backoff, so that a task that keeps failing is reported without gaps. */
@@ -10,12 +12,12 @@ final class RecentFailures {
     private int maxFailureCount;
     private long expiryNanos;
 
-    int getMaxFailureCount(long nowNanos) {
-        return nowNanos < expiryNanos ? maxFailureCount : 0;
+    static int getMaxFailureCount(@Nullable RecentFailures failures, long nowNanos) {
+        return failures != null && nowNanos < failures.expiryNanos ? failures.maxFailureCount : 0;
     }
 
     void recordFailure(int failureCount, long nowNanos) {
-        if (failureCount < getMaxFailureCount(nowNanos)) return;
+        if (failureCount < getMaxFailureCount(this, nowNanos)) return;
         maxFailureCount = failureCount;
         expiryNanos = nowNanos + FAILURE_REPORT_PERIOD_NANOS;
     }

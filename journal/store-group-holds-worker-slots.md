@@ -13,6 +13,6 @@ It also compares the groups' latencies, and announces the tasks of slow ones as 
 | Set 0 is dead | 0 | About 250 |
 
 **Cost.** A failed group's shards are loaded again after the outage. Their shard time stands still meanwhile, so their deadlines pass later by its duration.
-A slow group gets fewer slots. `Pull` and `Announcement` each have a new field, and the limit applies only if both brokers have this release. A poll without a wait can still wait for a slow group's commit, because it must not return nothing.
+A slow group gets fewer slots. `Pull` and `Announcement` each have a new field, and the limit applies only if both brokers have this release.
 
-**Test.** `SlowStoreGroupScenarioTest`, with an expected failure for polls without a wait.
+**Test.** `SlowStoreGroupScenarioTest`. Polls without a wait needed [another fix](poll-waits-for-slow-store-group.md).

@@ -168,6 +168,19 @@ class OwnerMemoryScenarioTest {
     }
 
     @Test
+    void concurrentPollsFindAllTasksOfAnEvictedQueue() {
+        var scenario = new Scenario(1, 1, 1, /* limitFactor= */ 0.1);
+        for (int index = 0; index < 5; index++) scenario.createQueueWithTasks("pay." + index, 12);
+        for (int index = 0; index < 80; index++) scenario.createQueueWithTasks("other" + index, 1);
+
+        for (int index = 0; index < 5; index++) {
+            Request.Builder poll = Request.newBuilder();
+            poll.getLeaseTasksBuilder().addQueues("pay." + index);
+            scenario.assertConcurrentPollsGetTasks(poll, 12);
+        }
+    }
+
+    @Test
     void knownIssueLimitsTheRecordsOfEvictedQueues() throws IllegalAccessException {
         long recordCount = countRetainedObjects(createQueuesWithoutWorkers(100).getOwner(), EvictedQueue.class);
         long laterRecordCount =

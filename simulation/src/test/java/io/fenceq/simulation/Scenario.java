@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** The steps of a scripted test, on a cluster without random faults. Every invariant is checked throughout. */
 final class Scenario {
@@ -236,6 +237,16 @@ final class Scenario {
         Response response = call(getOwner(), createPoll());
         assertTrue(response.hasLeaseTasks(), response::toString);
         return Iterables.getOnlyElement(response.getLeaseTasks().getTasksList(), null);
+    }
+
+    void assertConcurrentPollsGetTasks(Request.Builder poll, int pollCount) {
+        var responses =
+                Stream.generate(() -> submit(getOwner(), poll)).limit(pollCount).toList();
+        for (var response : responses)
+            assertEquals(
+                    1,
+                    await(response).getLeaseTasks().getTasksCount(),
+                    () -> response.join().toString());
     }
 
     /** Completes tasks one at a time until none is left, and returns their task keys in the order of their hand-outs. */

@@ -8,9 +8,10 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One worker serves a backlog in each of two store groups. Queue "group-i" is in store group i. */
 class SlowStoreGroupScenarioTest {
@@ -66,9 +67,19 @@ class SlowStoreGroupScenarioTest {
     }
 
     @Test
-    void knownIssuePollsWithoutAWaitDrainTheFirstGroupWhileTheSecondIsSlow() {
-        KnownIssue.expectFailure(
-                "leased tasks of the healthy group", () -> assertPollsDrainFirstGroup(SECOND * 9 / 10, 0));
+    void pollsWithoutAWaitDrainTheFirstGroupWhileTheSecondIsSlow() {
+        assertPollsDrainFirstGroup(SECOND * 9 / 10, 0);
+    }
+
+    /** The polls exceed the slow group's share of the credits. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void noPollWithoutAWaitIsEmptyWhileTheSlowGroupHasTasks(int brokerCount) {
+        var scenario = createBacklogs(brokerCount, 0, SECOND * 9 / 10);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("group-*").setLeaseMillis(3_600_000);
+
+        for (int round = 0; round < 2 * TASKS_PER_QUEUE / 4; round++) scenario.assertConcurrentPollsGetTasks(poll, 4);
     }
 
     private static void assertPollsDrainFirstGroup(long secondGroupDelayNanos, long waitMillis) {

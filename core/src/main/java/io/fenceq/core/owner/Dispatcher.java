@@ -218,7 +218,11 @@ final class Dispatcher {
     private void leaseTasks(Subscription subscription) {
         while (subscription.hasCredits()) {
             if (subscription.findReadySelector() == null) break;
-            boolean isSlow = subscription.getNextPull().allowsSlowGroups() && subscription.takeSlowTurn();
+            PendingPull nextPull = subscription.getNextPull();
+            boolean defersSlowGroups = nextPull.getPull().getDefersSlowGroups();
+            boolean isSlow = nextPull.allowsSlowGroups()
+                    && (defersSlowGroups ? subscription.findReadySelector(false) == null : subscription.takeSlowTurn());
+            if (isSlow && defersSlowGroups && subscription.awaitPages(false) > 0) break;
             Selector selector = subscription.findReadySelector(isSlow);
             if (selector == null) {
                 subscription.getNextPull().returnUnusedCredits();

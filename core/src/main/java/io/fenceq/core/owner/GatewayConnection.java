@@ -115,8 +115,9 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());
-            subscriber.subscription.answerProbe(subscriber);
+            boolean hasTasks = subscriber.subscription.answerProbe(subscriber);
             OwnerFrame.Builder answer = append().addAnsweredProbeIds(probe.getProbeId());
+            if (hasTasks) answer.addProbeIdsWithTasks(probe.getProbeId());
             if (!probe.getShardsList().stream().allMatch(owner::isShardOpen)
                     || probe.getSessionIdsList().stream().anyMatch(owner::maySendNotice))
                 answer.addIncompleteProbeIds(probe.getProbeId());

@@ -42,7 +42,7 @@ final class PendingPull implements LeaseGrant {
     }
 
     boolean allowsSlowGroups() {
-        return !pull.getExcludesSlowGroups();
+        return !pull.getExcludesSlowGroups() && !(pull.getDefersSlowGroups() && leasedBytes > 0);
     }
 
     boolean isWaitingPoll() {

@@ -95,11 +95,16 @@ final class Subscription {
         }
     }
 
-    /** Tells {@code subscriber} of the ready tasks of all selectors, also of those that have activated others. */
-    void answerProbe(Subscriber subscriber) {
+    /**
+     * Tells {@code subscriber} of the ready tasks of all selectors, also of those that have activated others. Returns
+     * false if there is none, or if they are about to go to prefetched credits.
+     */
+    boolean answerProbe(Subscriber subscriber) {
         for (Selector selector : selectors) selector.activateIfReady(this);
         int taskCount = estimateReadyTasks();
-        announcer.answerProbe(subscriber, taskCount > 0 ? taskCount : awaitPages(true));
+        int announcedCount = taskCount > 0 ? taskCount : awaitPages(true);
+        announcer.answerProbe(subscriber, announcedCount);
+        return taskCount > 0 ? immediatePullCount > 0 || !hasCredits() : announcedCount > 0;
     }
 
     /** Returns the next active selector that has a dispatchable partition. */

@@ -14,9 +14,11 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ final class PollProbes {
     /** Announced tasks also disappear when their shard moves, so the probes must be repeated after them. */
     private boolean needsRepeat;
 
+    /** The owners at which the present probes found tasks. Each is probed until it has none. */
+    private final Set<Long> ownerIdsWithTasks = new HashSet<>();
+
     private boolean hasMissedShard;
     private boolean isLookingUp;
     private boolean areRoutesCurrent;
@@ -76,7 +81,9 @@ final class PollProbes {
 
     void sendProbes() {
         long currentViewVersion = pools.router.membership.getView().version();
+        boolean wasRepeat = isRepeat;
         isRepeat = needsRepeat && !hasMissedShard && viewVersion == currentViewVersion;
+        boolean probesAllOwners = !(wasRepeat && isRepeat);
         viewVersion = currentViewVersion;
         needsRepeat = false;
         hasMissedShard = false;
@@ -84,8 +91,10 @@ final class PollProbes {
         findShards().stream().forEach(shard -> {
             OwnerThread owner = pools.router.membership.getOwnerThread(shard);
             if (owner == null) hasMissedShard = true;
-            else probesByOwner.computeIfAbsent(owner, key -> Probe.newBuilder()).addShards(shard);
+            else if (probesAllOwners || ownerIdsWithTasks.contains(owner.getId()))
+                probesByOwner.computeIfAbsent(owner, key -> Probe.newBuilder()).addShards(shard);
         });
+        ownerIdsWithTasks.clear();
         pendingCount = probesByOwner.size() + 1;
         probesByOwner.forEach((owner, probe) -> {
             OwnerLink link = pool.subscriptions.subscribeAtOwner(owner);
@@ -113,6 +122,11 @@ final class PollProbes {
                 shards.set(route.getShard(partition));
         }
         return shards;
+    }
+
+    void recordOwnerWithTasks(long ownerId) {
+        ownerIdsWithTasks.add(ownerId);
+        needsRepeat = true;
     }
 
     void onAnswered(boolean isComplete) {

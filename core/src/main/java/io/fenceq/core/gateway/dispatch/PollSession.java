@@ -196,6 +196,11 @@ final class PollSession extends Session {
     }
 
     @Override
+    boolean isPollWithoutWait() {
+        return tasks.isEmpty() && !isWaitingPoll();
+    }
+
+    @Override
     void onHandOut(HandOut handOut, long leaseStartNanos) {
         LeasedTask task = IdempotencyKeys.addKey(handOut.getTask());
         receivedAttempts.add(new AttemptId(handOut.getShard(), task.getTaskId(), task.getAttempt()));

@@ -32,8 +32,8 @@ public abstract class Session {
     }
 
     /** Returns whether this is a poll that returns nothing unless it gets a ready task now. */
-    final boolean isPollWithoutWait() {
-        return !allowsPrefetch() && !isWaitingPoll();
+    boolean isPollWithoutWait() {
+        return false;
     }
 
     /** {@code leaseStartNanos} is a broker time at or before the start of the lease. */

@@ -290,8 +290,9 @@ public final class WorkerPool {
 
     private @Nullable Session findSessionForSlowTasks() {
         Session next = freeSessions.iterator().next();
-        return countSlowCredits(next) > 0
-                ? next
+        if (countSlowCredits(next) > 0) return next;
+        return !announcingOwners.isEmpty()
+                ? null
                 : activePolls.stream()
                         .filter(poll -> poll.freeCredits > 0 && poll.isPollWithoutWait())
                         .findFirst()
@@ -300,7 +301,7 @@ public final class WorkerPool {
 
     /** Returns how many credits of {@code session} may go to slow store groups. A poll pulls with all or none. */
     private int countSlowCredits(Session session) {
-        if (session.isPollWithoutWait() || subscriptions.isInOneStoreGroup()) return session.freeCredits;
+        if (subscriptions.isInOneStoreGroup()) return session.freeCredits;
         int credits = (int) Math.min(session.freeCredits, countSlowAllowance());
         return session.allowsPrefetch() || slowCredits == 0 || credits == session.freeCredits ? credits : 0;
     }
@@ -366,8 +367,11 @@ public final class WorkerPool {
         var pull =
                 new OutstandingPull(pools.createId(), session, owner, request.getCredits(), pools.context.getNanos());
         session.pulls.add(pull);
-        pull.isForSlowTasks = isForSlowTasks;
-        if (isForSlowTasks) slowCredits += pull.credits;
+        // A poll without a wait must not return nothing, so beyond the slow groups' share it only prefers the others.
+        boolean defersSlowGroups =
+                !isForSlowTasks && session.isPollWithoutWait() && owner.slowTasks != Announcement.SlowTasks.NONE;
+        pull.isForSlowTasks = isForSlowTasks || (defersSlowGroups && owner.slowTasks == Announcement.SlowTasks.ALL);
+        if (pull.isForSlowTasks) slowCredits += pull.credits;
         DispatchRequests.of(owner.link).pullsById.put(pull.id, pull);
         if (isPrefetch && isLocal(owner.link)) recallablePulls.putAndMoveToFirst(pull.id, pull);
         else if (isPrefetch) recallablePulls.put(pull.id, pull);
@@ -380,6 +384,7 @@ public final class WorkerPool {
                         .setSessionId(session.id)
                         .setIsPrefetch(isPrefetch)
                         .setExcludesSlowGroups(!isForSlowTasks && !session.isPollWithoutWait())
+                        .setDefersSlowGroups(defersSlowGroups)
                         .setAllowsPrefetch(session.allowsPrefetch()));
         return pull.credits;
     }

@@ -207,8 +207,10 @@ public final class WorkerPools implements Router.Listener {
         }
         for (long sessionId : frame.getMovedSessionIdsList()) closeSession(sessionId);
         for (long probeId : frame.getAnsweredProbeIdsList()) {
-            requireNonNull(DispatchRequests.of(link).pollsByProbeId.remove(probeId))
-                    .onAnswered(!frame.getIncompleteProbeIdsList().contains(probeId));
+            PollProbes probes =
+                    requireNonNull(DispatchRequests.of(link).pollsByProbeId.remove(probeId));
+            if (frame.getProbeIdsWithTasksList().contains(probeId)) probes.recordOwnerWithTasks(link.ownerId);
+            probes.onAnswered(!frame.getIncompleteProbeIdsList().contains(probeId));
         }
     }
 

@@ -22,7 +22,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Races between a write whose outcome is unknown, and what its owner or the next one does meanwhile. */
 class UncertainWriteScenarioTest {
@@ -41,6 +44,36 @@ class UncertainWriteScenarioTest {
         scenario.holdWrites(0);
         heldWrites.forEach(Runnable::run);
         assertTrue(scenario.await(response).hasEnqueueTask());
+    }
+
+    /** The store applies writes in order, at a rate at which these take longer than its client's timeout. */
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1048576", "16, 30, 30000"})
+    void resumesAfterCommitsThatOutlastTheStoreTimeout(int shardCount, int taskCount, int payloadBytes) {
+        var slowScenario = new Scenario(1, shardCount, 1, /* limitFactor= */ 8);
+        var scheduler = slowScenario.scheduler;
+        var queueEndNanos = new AtomicLong();
+        slowScenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
+            long byteCount = operations.stream()
+                    .mapToLong(operation -> operation instanceof WriteOperation.Commit commit
+                            ? commit.mutations().getEncoded().length
+                            : 0)
+                    .sum();
+            long nowNanos = scheduler.getTimeNanos();
+            queueEndNanos.set(Math.max(queueEndNanos.get(), nowNanos) + MILLI + byteCount * SECOND / 250_000);
+            scheduler.schedule(queueEndNanos.get() - nowNanos, delivery);
+            return true;
+        });
+        for (int index = 0; index < taskCount; index++) {
+            var enqueue = createEnqueue("key" + index, "large" + index);
+            enqueue.getEnqueueTaskBuilder().setPayload(ByteString.copyFrom(new byte[payloadBytes]));
+            var unused = slowScenario.submit(slowScenario.getOwner(), enqueue);
+        }
+
+        scheduler.runFor(15 * SECOND);
+
+        for (int index = 0; index < taskCount; index++) slowScenario.enqueueTask("key" + index, "small" + index);
+        assertEquals(2 * taskCount, slowScenario.cluster.getState().countTasks());
     }
 
     @Test

@@ -112,6 +112,8 @@ final class RequestPipeline<O, R> {
     private double retryBudget = MAX_RETRY_BUDGET;
     private int consecutiveOverdueCount;
     private long sentCount;
+    // The size of the requests that have ended without a definite result since the last such result.
+    private long timedOutBytes;
 
     private long lateLatencyNanos;
     // Whether operations did not fit into the last request.
@@ -140,6 +142,11 @@ final class RequestPipeline<O, R> {
     /** Returns whether a request has become overdue since the last definite result. */
     boolean isOverdue() {
         return consecutiveOverdueCount > 0;
+    }
+
+    /** Returns whether large requests have timed out, and may still be queued in the store. */
+    boolean hasLargeTimedOutRequests() {
+        return timedOutBytes > 0 && timedOutBytes >= getMaxStalledBytes();
     }
 
     /** Returns the lowest latency of the definite results since the last call, or 0 if there was none. */
@@ -203,7 +210,11 @@ final class RequestPipeline<O, R> {
         if (stalled.size() < 2) return false;
         long stalledBytes =
                 stalled.stream().mapToLong(request -> request.byteCount).sum();
-        return stalledBytes >= context.options.maxBatchBytes() / MAX_BATCH_BYTES_PER_STALLED_BYTE;
+        return stalledBytes >= getMaxStalledBytes();
+    }
+
+    private long getMaxStalledBytes() {
+        return context.options.maxBatchBytes() / MAX_BATCH_BYTES_PER_STALLED_BYTE;
     }
 
     /** A store that falls behind gets fewer and larger writes. Reads stay small, so their window must grow with the distance. */
@@ -245,6 +256,7 @@ final class RequestPipeline<O, R> {
             if (kind.indefiniteResult().isInstance(results.get(i))) isDefinite = false;
             else request.handlers.get(i).onResult(results.get(i));
         }
+        timedOutBytes = isDefinite ? 0 : timedOutBytes + request.byteCount;
         // An indefinite request stays in flight until its deadline, so a store that fails at once is retried with
         // backoff.
         if (isDefinite) recordSuccess(request);

@@ -15,6 +15,7 @@ import io.fenceq.store.WriteResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's uninterrupted ownership of one shard: its epochs, task IDs, shard time and pipelined commits.
@@ -23,6 +24,8 @@ import java.util.List;
  * sequences and the store applies them only in order, so the committed state is always a prefix of the decided state.
  * Nothing is rolled back: an uncertain batch is resent unchanged under the next epoch, which fences every copy that is
  * still in flight. A tenure ends when another owner fences it, and never resumes.
+ *
+ * <p>A large resend is preceded by a {@link SequenceProbe}, because each copy could outlast the store's timeout too.
  */
 public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteResult> {
     /** Leaves room for the commits that precede it in its request. */
@@ -89,6 +92,10 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private int nextIdOffset;
     private long lastSealNanos;
     private boolean isFenced;
+    /** The size of the batches that await their resend, until that begins or a probe has been answered. */
+    private long unprobedResendBytes;
+
+    private @Nullable SequenceProbe pendingProbe;
 
     public Tenure(Context context, StorePipelines pipelines, int shard, LeaseRecord lease, Listener listener) {
         this.context = context;
@@ -204,6 +211,15 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
         while (!isFenced && (!unsent.isEmpty() || open.isNeeded)) {
             if (request.isFull()) return true;
+            if (needsProbe()) {
+                if (pendingProbe != null) return false;
+                advanceEpoch();
+                pendingProbe = new SequenceProbe();
+                request.add(
+                        new Commit(shard, owner, epoch, 0, 0, Mutations.EMPTY), COMMIT_OVERHEAD_BYTES, pendingProbe);
+                return false;
+            }
+            unprobedResendBytes = 0;
             if (unsent.isEmpty()) sealBatch();
             if (unsent.element().mutations.getByteCount() > MAX_COMMIT_BYTES) {
                 // The store would refuse every copy. The next tenure starts from the committed state.
@@ -244,6 +260,15 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
                 confirmedBeforeSend);
     }
 
+    private boolean needsProbe() {
+        return unprobedResendBytes > 0
+                && !unsent.isEmpty()
+                && unsent.element().wasSent
+                && (pendingProbe != null
+                        || unprobedResendBytes >= context.options.maxBatchBytes()
+                        || pipeline.hasLargeTimedOutRequests());
+    }
+
     private void sealBatch() {
         listener.encodeChanges(pipelines.mutations);
         open.mutations = pipelines.mutations.build();
@@ -272,8 +297,51 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         context.metrics.increment(Counter.UNCERTAIN_WRITES);
         advanceEpoch();
         resendEpoch = epoch;
-        while (!sent.isEmpty()) unsent.addFirst(sent.removeLast());
+        while (!sent.isEmpty()) {
+            unprobedResendBytes += sent.getLast().mutations.getEncoded().length;
+            unsent.addFirst(sent.removeLast());
+        }
         pipeline.schedule(this);
+    }
+
+    private void handleResult(WriteResult result, long confirmedBeforeSend, boolean hasCompletion) {
+        if (result instanceof WriteResult.Fenced fenced) {
+            checkNoDataLoss(DataLossMarker.getSequenceBeforeMarker(fenced.lease()), confirmedBeforeSend);
+            // With the same owner, this tenure's own higher epoch rejected the commit.
+            if (fenced.lease().owner() != owner) {
+                context.metrics.increment(Counter.FENCED_COMMITS);
+                if (hasCompletion) context.metrics.increment(Counter.FENCED_COMPLETIONS);
+                fence();
+            }
+        } else if (!isFenced) {
+            long storedSequence = result instanceof WriteResult.SequenceGap gap
+                    ? gap.lastSequence()
+                    : ((WriteResult.Committed) result).lastSequence();
+            checkNoDataLoss(storedSequence, confirmedBeforeSend);
+            confirmThrough(storedSequence);
+        }
+    }
+
+    /** A commit with the sequence 0. It changes no row, fences the earlier copies, and returns the stored sequence. */
+    private final class SequenceProbe implements RequestPipeline.ResultHandler<WriteResult> {
+        private final long sentEpoch = epoch;
+        private final long confirmedBeforeSend = confirmedSequence;
+
+        @Override
+        public void onResult(WriteResult result) {
+            handleResult(result, confirmedBeforeSend, false);
+            if (sentEpoch >= resendEpoch) {
+                unprobedResendBytes = 0;
+                pendingProbe = null;
+            }
+            onOverdue();
+        }
+
+        @Override
+        public void onOverdue() {
+            if (equals(pendingProbe)) pendingProbe = null;
+            pipeline.schedule(Tenure.this);
+        }
     }
 
     /** One transmission of one batch. */
@@ -290,21 +358,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
         @Override
         public void onResult(WriteResult result) {
-            if (result instanceof WriteResult.Fenced fenced) {
-                checkNoDataLoss(DataLossMarker.getSequenceBeforeMarker(fenced.lease()), confirmedBeforeSend);
-                // With the same owner, this tenure's own higher epoch rejected the commit.
-                if (fenced.lease().owner() != owner) {
-                    context.metrics.increment(Counter.FENCED_COMMITS);
-                    if (hasCompletion) context.metrics.increment(Counter.FENCED_COMPLETIONS);
-                    fence();
-                }
-            } else if (!isFenced) {
-                long storedSequence = result instanceof WriteResult.SequenceGap gap
-                        ? gap.lastSequence()
-                        : ((WriteResult.Committed) result).lastSequence();
-                checkNoDataLoss(storedSequence, confirmedBeforeSend);
-                confirmThrough(storedSequence);
-            }
+            handleResult(result, confirmedBeforeSend, hasCompletion);
             onOverdue();
         }
 

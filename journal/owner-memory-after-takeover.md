@@ -15,4 +15,7 @@ And an owner retracted its answer to a poll's probe while the tasks were being r
 
 **Cost.** No format or protocol change. Beyond the limits, dispatch needs more reads, and leases expire later. A queue with an evicted partition still takes about 600 bytes (calculated, with [its metrics](metrics-omit-evicted-partitions.md)), without a limit on their number.
 
+Limiting those records was examined, but not implemented. An empty poll, a search, the authorization of key operations and the replay after a restore each need all of a shard's queues.
+Without the records, each would scan the resident index, which is ordered by queue ID; avoiding that needs a stored index by name, and so a new row format.
+
 **Test.** `OwnerMemoryScenarioTest`, with an expected failure for those queues. A third of the random simulations have limits of one partition and three leases.

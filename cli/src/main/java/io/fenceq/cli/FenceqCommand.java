@@ -79,7 +79,13 @@ public final class FenceqCommand {
     /** Runs one of the product's subcommands or of {@code addedCommands}, and exits with its status. */
     public static void runCommand(List<Class<?>> addedCommands, String... arguments) {
         if (isApiCommand(String.join(" ", arguments))) ClientPreloader.startLoading();
-        System.exit(createCommandLine(addedCommands, arguments).execute(arguments));
+        int status = createCommandLine(addedCommands, arguments).execute(arguments);
+        if (status == 0 && System.out.checkError()) {
+            System.err.println(
+                    Failures.ERROR_PREFIX + "the command has run, but its standard output could not be written");
+            status = ExitStatus.FAILURE.code;
+        }
+        System.exit(status);
     }
 
     private static boolean isApiCommand(String commandLine) {

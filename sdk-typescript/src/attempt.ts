@@ -17,6 +17,8 @@ export type AttemptState = "UNCLAIMED" | "CONFIRMING" | "AWAITING_SLOT" | "RUNNI
 
 /** After this time without a slot, the task is released to other workers. */
 const MAX_SLOT_WAIT_MILLIS = 1_000;
+/** The same for a lost hand-out whose slot is idle, but granted to a broker that is slow to return the credit. */
+const MAX_RECALL_WAIT_MILLIS = 5_000;
 /** After this many tries that may have extended the lease without starting the handler, the task is released. */
 const MAX_CONFIRMATIONS = 3;
 const REQUEST_OVERHEAD_BYTES = 64 + 3 * MAX_ERROR_LENGTH;
@@ -96,8 +98,9 @@ export class Attempt {
     this.completion = (receipt) => ({ id: 0, completeTask: { receipt, nextStep } });
   }
 
+  /** Returns an attempt whose handler has not started. */
   release(): void {
-    this.report(createRelease());
+    this.report((receipt) => ({ id: 0, releaseTask: { receipt, delayMillis: 0, undelivered: true } }));
   }
 
   /** Cancels the handler and reports nothing more. */
@@ -127,7 +130,8 @@ export class Attempt {
   }
 
   acceptNotice(): void {
-    this.stateDeadlineMillis = getTimeMillis() + MAX_SLOT_WAIT_MILLIS;
+    const waitMillis = this.session.hasIdleSlot() ? MAX_RECALL_WAIT_MILLIS : MAX_SLOT_WAIT_MILLIS;
+    this.stateDeadlineMillis = getTimeMillis() + waitMillis;
     this.session.scheduleTimer(this.stateDeadlineMillis);
   }
 
@@ -154,7 +158,7 @@ export class Attempt {
       const error = `the handler exceeded attemptTimeoutMillis=${this.session.settings.attemptTimeoutMillis}`;
       this.report(createFailure(error));
     } else if (wasCancelled) {
-      this.release();
+      this.report(createRelease());
     } else {
       this.report(
         convertHandlerError(failure.error, (type) => this.session.warn(`The handler of ${this.key} threw ${type}`)),

@@ -120,6 +120,10 @@ export class WorkerSession {
     }
   }
 
+  hasIdleSlot(): boolean {
+    return this.heldTaskCount + this.unclaimedAttempts.size < this.settings.concurrency;
+  }
+
   /** Meanwhile the streams recall their credits, so that a claim and a push cannot take the same slot. */
   hasUnclaimedAttempts(): boolean {
     return this.unclaimedAttempts.size > 0;

@@ -136,7 +136,7 @@ test("a task whose claims never return is released", async (context) => {
     stream.disconnect();
     stream = await waitForStream(brokers);
   }
-  assert.ok(stream.requests[0].releaseTask);
+  assert.ok(stream.requests[0].releaseTask.undelivered);
 });
 
 for (const { outageMillis, noticeDelayMillis, isSecondLoss } of [

@@ -37,6 +37,9 @@ final class Attempt {
     /** After this time without a slot, the task is released to other workers. */
     private static final long MAX_SLOT_WAIT_MILLIS = 1_000;
 
+    /** The same for a lost hand-out whose slot is idle, but granted to a broker that is slow to return the credit. */
+    private static final long MAX_RECALL_WAIT_MILLIS = 5_000;
+
     /** After this many tries that may have extended the lease without starting the handler, the task is released. */
     private static final int MAX_CONFIRMATIONS = 3;
 
@@ -92,7 +95,8 @@ final class Attempt {
     }
 
     void acceptNotice() {
-        stateDeadlineMillis = session.environment.getTimeMillis() + MAX_SLOT_WAIT_MILLIS;
+        stateDeadlineMillis = session.environment.getTimeMillis()
+                + (session.hasIdleSlot() ? MAX_RECALL_WAIT_MILLIS : MAX_SLOT_WAIT_MILLIS);
         session.scheduleTimer(stateDeadlineMillis);
     }
 
@@ -142,15 +146,17 @@ final class Attempt {
             String error = "the handler exceeded attemptTimeout=" + session.options.getAttemptTimeout();
             report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
         } else if (task.isCancelled()) {
-            release();
+            report(Request.newBuilder().setReleaseTask(ReleaseTaskRequest.newBuilder()));
         } else {
             report(HandlerFailures.createOutcome(id, cause));
         }
         session.startHandlers();
     }
 
+    /** Returns an attempt whose handler has not started. */
     void release() {
-        report(Request.newBuilder().setReleaseTask(ReleaseTaskRequest.getDefaultInstance()));
+        report(Request.newBuilder()
+                .setReleaseTask(ReleaseTaskRequest.newBuilder().setUndelivered(true)));
     }
 
     /** Cancels the handler and reports nothing more. */

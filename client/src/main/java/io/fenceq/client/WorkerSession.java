@@ -175,6 +175,10 @@ public final class WorkerSession {
         }
     }
 
+    boolean hasIdleSlot() {
+        return heldTaskCount + unclaimedAttempts.size() < options.getConcurrency();
+    }
+
     /** Meanwhile the streams recall their credits, so that a claim and a push cannot take the same slot. */
     boolean hasUnclaimedAttempts() {
         return !unclaimedAttempts.isEmpty();

@@ -190,6 +190,20 @@ class RoutingTest {
     }
 
     @Test
+    void awaitsSlowCreditRecallAndThenReleasesLostHandOutAsUndelivered() {
+        ScriptedStream stream = startWorker(OPTIONS);
+        stream.deliver(ServerFrame.newBuilder()
+                .addLeaseNotices(LeaseNotice.newBuilder().setReceipt("lost")));
+        for (int elapsedMillis = 0; elapsedMillis < 5_000; elapsedMillis += 100) {
+            assertEquals(List.of(), stream.takeRequests());
+            stream.deliver(ServerFrame.newBuilder());
+            environment.advance(100);
+        }
+
+        assertTrue(stream.takeRequest().getReleaseTask().getUndelivered());
+    }
+
+    @Test
     void closesUnneededStreamOnlyAfterItsHandlersHaveReported() {
         ScriptedStream first = startWorker(OPTIONS);
         sendHint(first, 1, 2);

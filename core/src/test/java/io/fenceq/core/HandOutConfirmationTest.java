@@ -39,6 +39,18 @@ class HandOutConfirmationTest {
         assertEquals(expectedCount, broker.leaseTask("charge").getUnconfirmedAttemptCount());
     }
 
+    @ParameterizedTest
+    @CsvSource({"sqs:attribute:RedrivePolicy, 2", "team, 0"})
+    void countsLostNativeHandOutAsUnconfirmedUnderRedrivePolicy(String label, int expectedCount) {
+        broker.call("update_queue {queue: 'q' labels {key: '" + label + "' value: '{}'}}");
+        broker.enqueueTasks("q", "b", "payout");
+        broker.leaseTask("payout");
+        useReceipt("complete_task", "");
+        broker.restart();
+        broker.advanceMillis(31_000);
+        assertEquals(expectedCount, broker.leaseTask("payout").getUnconfirmedAttemptCount());
+    }
+
     @Test
     void beginsTheNextStepWithoutUnconfirmedAttempts() {
         useReceipt("complete_task", "next_step {queue: 'q' payload: ''}");

@@ -1,5 +1,7 @@
 package io.fenceq.core.access;
 
+import static io.fenceq.core.common.Labels.REDRIVE_POLICY_LABEL;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -31,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Permissions {
     private static final int MAX_QUOTED_CHARS = 255;
-    private static final String REDRIVE_POLICY_LABEL = "sqs:attribute:RedrivePolicy";
 
     /** Matches the last part of an ARN in a JSON string without escapes. */
     private static final Pattern QUEUE_OF_ARN = Pattern.compile("[:\"]([\\w-]++\\.fifo)(?=\")");

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The limits on a queue's labels, which apply to a request and to the result of an update. */
 public final class Labels {
     public static final int MAX_COUNT = 128;
+    public static final String REDRIVE_POLICY_LABEL = "sqs:attribute:RedrivePolicy";
     private static final int MAX_BYTES = 32 << 10;
 
     private Labels() {}
@@ -15,7 +16,10 @@ public final class Labels {
     public static QueueDescriptor removeLabels(QueueDescriptor queue) {
         return queue.getLabelsCount() == 0
                 ? queue
-                : queue.toBuilder().clearLabels().build();
+                : queue.toBuilder()
+                        .clearLabels()
+                        .setHasRedrivePolicy(queue.containsLabels(REDRIVE_POLICY_LABEL))
+                        .build();
     }
 
     /** Returns the detail of an error, or null if {@code labels} are within the limits. */

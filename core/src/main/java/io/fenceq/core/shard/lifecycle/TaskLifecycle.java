@@ -129,7 +129,8 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.outcome = Outcome.OPEN;
         task.record.leaseSecret = storage.context.random.nextLong();
         task.record.sessionId = pull.getSessionId();
-        task.record.isUnconfirmed = pull.getRequiresConfirmation();
+        task.record.isUnconfirmed = pull.getRequiresConfirmation()
+                || partitions.getPartition(task).getDescriptor().getHasRedrivePolicy();
         if (task.record.isUnconfirmed) task.record.unconfirmedAttemptCount++;
         task.record.leaseMillis = leaseMillis;
         events.addEvent(

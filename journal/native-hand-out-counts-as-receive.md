@@ -1,0 +1,13 @@
+# A native hand-out that no handler saw counted as an SQS receive
+
+**Found by** an independent tester (a model).
+
+**How it showed.** On a queue with native and SQS consumers and `maxReceiveCount=1`, a broker's crash or a worker's shutdown sent an undelivered charge to the dead-letter queue, and its refund ran.
+
+**Cause.** Only SQS receives began [unconfirmed](undelivered-message-is-dead-lettered.md), and the SDKs released an unstarted task like a started one.
+
+**Fix.** A partition's descriptor records that its queue has a redrive policy. Every attempt there begins unconfirmed, and the SDKs mark the release of an unstarted task as undelivered.
+
+**Cost.** A native worker that dies before its first extension does not count. The partitions of a queue from 0.4.0 get the flag only with the queue's next change. Marking the attempts of all queues would have added 6 bytes to every lease.
+
+**Test.** `HandOutConfirmationTest`, the client's `RoutingTest`, and `slow-links.test.js`.

@@ -92,9 +92,11 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
 - [A broker on a database copy reached the original cluster](database-copy-reached-original-cluster.md)
 - [A broker stayed on a refused former primary](broker-stayed-on-refused-primary.md)
+- [A broker waited if `--store` named a stopped replica by another host name](store-address-aliases.md)
 - [A broker without its writer connection kept its shards](postgres-missing-connection.md)
 - [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)
 - [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
+- [A change was taken for the repeat of another one](change-id-omits-labels.md)
 - [A clock jump ended deduplication windows](clock-jump-ends-deduplication-window.md)
 - [A commit above 32 MiB was resent for ever](oversized-commit.md)
 - [A confirmation could shorten a lease at an owner of 0.4.0](confirmation-at-old-owner.md)
@@ -102,6 +104,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A copy from before the addition of replicas served alone](early-copy-of-first-replica.md)
 - [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
 - [A corrupt MANIFEST spread by checkpoint](corrupt-checkpoint-spreads.md)
+- [A corrupt blob stopped a node without naming a path](corrupt-blob-without-path.md)
 - [A crash during the restore of a 0.4.0 checkpoint could stop a node for good](checkpoint-without-term.md)
 - [A database password appeared in errors](password-in-errors.md)
 - [A default isolation level stopped brokers](postgres-default-isolation.md)
@@ -113,11 +116,14 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A duplicate let the rest of its batch pass a recovery](duplicate-leads-batch-past-recovery.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
+- [A group kept no leader while every fsync took over 1 s (open)](elections-on-slow-disks.md)
 - [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)
 - [A group that was deleted after a recovery reused task IDs](deletion-after-recovery-reuses-task-ids.md)
+- [A half-closed HTTP/1 connection gets no response](half-closed-request.md)
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
 - [A handler's close() blocked a concurrent close()](close-in-handler.md)
 - [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
+- [A large commit on slow links was resent without end (partly fixed)](large-commit-resent-forever.md)
 - [A large frame between nodes counted as silence](slow-link-between-nodes.md)
 - [A late copy of an enqueue created a second task](late-enqueue-copy.md)
 - [A late extension hid a released message](late-extension-undoes-release.md)
@@ -127,16 +133,19 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A long gRPC refusal changed its status](grpc-trailer-size.md)
 - [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)
 - [A lost disk stopped the store after `store recover --outdated-copies`](lost-disk-after-accepted-rollback.md)
+- [A lost disk stopped the store after a recovery from a rolled-back survivor](rolled-back-survivor.md)
 - [A lost disk that 0.4.0 wrote kept its abandoned state](lost-disk-of-earlier-release.md)
 - [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
 - [A lost disk that started first voted after a recovery](lost-disk-starts-first.md)
 - [A made-up receipt revealed tasks beyond the scope](forged-receipt-probe.md)
 - [A missing segment brought back a truncated entry](lost-middle-segment.md)
 - [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
+- [A native hand-out that no handler saw counted as an SQS receive](native-hand-out-counts-as-receive.md)
 - [A new cluster at a removed replica's address joined the old one](new-cluster-at-removed-address.md)
 - [A node loaded a certificate of another authority](certificate-of-another-authority.md)
 - [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
 - [A password in the user parameter was logged](password-in-user-parameter.md)
+- [A pause of the process removed brokers from the in-memory store's membership](process-pause-removes-in-memory-member.md)
 - [A poll returned a task whose lease had ended](poll-held-expired-lease.md)
 - [A poll returned nothing although a task was ready](poll-misses-ready-task.md)
 - [A poll returned nothing during a store outage](poll-is-empty-during-store-outage.md)
@@ -151,6 +160,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A reconciled queue lost its labels](reconciliation-drops-labels.md)
 - [A recovered replica exited once more](recovered-replica-exits-again.md)
 - [A refused duplicate call let a successor overtake](refused-duplicate-enqueue.md)
+- [A refused restore let a secure local cluster start without tokens](refused-restore-drops-secure-flag.md)
 - [A refused restore migrated a running database](refused-restore-migrated-database.md)
 - [A removed node kept the followers `recovering`](removed-node-with-higher-term.md)
 - [A repair by filter reordered a key's tasks](repair-by-filter-reorders-key.md)
@@ -163,6 +173,8 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A replaced archive file went unnoticed](replaced-archive-file.md)
 - [A replay decides deduplication windows again](replay-decides-windows-again.md)
 - [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
+- [A replica at a removed replica's address kept losing its connections](replica-at-reused-address.md)
+- [A replica change put a majority into one zone](unknown-zone.md)
 - [A replica change through the removed node could not be repeated](replica-change-through-removed-node.md)
 - [A replica discarded committed entries for an incomplete leader](committed-entry-discarded.md)
 - [A replica that lost the end of its log counted as intact](lost-log-end.md)
@@ -181,14 +193,19 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A search result opened another account's task](search-opened-another-task.md)
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)
+- [A second rollback within 17 minutes reused generations](second-rollback-reused-generations.md)
 - [A second upgrade from 0.4.0 stopped intact replicas](disks-replaced-during-downgrade.md)
+- [A shard whose leases were all omitted saved its time only every 10 s](omitted-leases-slow-renewal.md)
 - [A shutdown during an outage stranded tasks](shutdown-in-outage.md)
 - [A slow broker was drained every 5 s, and the waiting one never](slow-broker-drains-flap.md)
+- [A slow recall of credits cost a lost hand-out its attempt](slow-credit-recall-releases-task.md)
+- [A slow store group held every poll without a wait](poll-waits-for-slow-store-group.md)
 - [A start during a restore erased the sign of a copy](start-during-restore.md)
 - [A state beyond the longest log survived a recovery](state-beyond-log.md)
 - [A status showed the errors and workers of steps beyond the scope](foreign-step-history.md)
 - [A step of the database's clock disabled failover](postgres-clock-step.md)
 - [A stopped stream kept its slots during an outage](stopped-stream-keeps-slots.md)
+- [A stopped stream that was lost twice stranded a task](stopped-stream-lost-twice.md)
 - [A store whose group directories were deleted started empty](deleted-group-directories.md)
 - [A subscriber was taken for an asynchronous standby](subscriber-taken-for-standby.md)
 - [A successful purge left messages](purge-leaves-messages.md)
@@ -202,6 +219,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A worker on a slow link held tasks without running them](worker-on-slow-link.md)
 - [A zeroed archive footer stopped a node without naming the file](zeroed-archive-footer.md)
 - [Adding and removing one replica removed it](replica-added-and-removed.md)
+- [Admission control missed its limits on some seeds](admission-control-seeds.md)
 - [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
 - [After a refusal, a backup's time followed the lost tasks](backup-time-after-refusal.md)
 - [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
@@ -209,11 +227,15 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [An SQS batch failed valid entries](sqs-batch-blames-valid-entries.md)
 - [An SQS listing exhausted the output budget](sqs-listing-exhausts-output-budget.md)
 - [An SQS message that is replayed after a restore has another idempotency key](sqs-replay-changes-idempotency-key.md)
+- [An SQS message with large attributes never reached its dead-letter queue](dead-letter-exceeds-header-limit.md)
+- [An SQS response that was not completely written counted as a receive](unwritten-response-counts-as-receive.md)
 - [An applied failure or release was answered as stale](applied-outcome-rejected.md)
 - [An archive recovery in standby mode was accepted](archive-recovery-in-standby-mode.md)
 - [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
 - [An evicted partition overwrote the live one](evicted-partition-changed.md)
+- [An idle owner refused the tail of a valid batch](batch-refused-by-idle-owner.md)
 - [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)
+- [An old copy of the database under another URL was refused only by some brokers (partly open)](old-copy-under-another-url.md)
 - [An operator request with a broken body had no audit record](incomplete-request-without-audit-record.md)
 - [An outdated state file made brokers accept an archive recovery](outdated-state-file.md)
 - [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
@@ -224,15 +246,23 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [Brokers resumed on a database whose loss left no trace in it](undetected-database-loss.md)
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)
 - [Closed pools delayed other pools' catalog look-ups](closed-pools-delay-look-ups.md)
+- [Commands succeeded although their output was lost](unwritable-output-succeeds.md)
 - [Commits were resent while they only waited behind larger ones](resends-behind-large-requests.md)
+- [Concurrent dead-letter moves closed connections without an answer](dead-letter-moves-close-connections.md)
+- [Concurrent polls returned nothing while tasks were being read](concurrent-polls-return-nothing.md)
+- [Does the scope of a task key break the promise of one task per retry?](task-key-scope.md)
+- [Every backup failed while a commit took over 1 s](backup-with-slow-commits.md)
 - [Eviction starved a queue with a rate limit](evicted-rate-limited-queue.md)
 - [Failed enqueues that were repeated in order committed in another order](repeated-enqueues-reordered.md)
+- [Far beyond the limit on partitions, queues missed their turns](evicted-queue-misses-turns.md)
 - [Fencing tokens fell after an ordering group was created again](recreated-group-fencing-tokens.md)
 - [Headers in a Map were dropped](typescript-map-headers.md)
 - [Health and reflection calls had no timeout](health-call-timeouts.md)
 - [In a backlog, messages per task grew with the number of brokers](announcements-grow-with-brokers.md)
+- [Large payloads are not delivered over a slow link from the store (open)](large-reads-on-slow-store-link.md)
 - [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
 - [Long names were listed out of order](long-names-listed-out-of-order.md)
+- [Metrics omitted evicted partitions](metrics-omit-evicted-partitions.md)
 - [No leader after a disk was lost while the leader removed itself](lost-disk-during-leader-removal.md)
 - [No leader after a replica missed a replica change](missed-replica-change.md)
 - [No progress while the brokers are cut off from each other](brokers-cut-off-from-each-other.md)
@@ -262,6 +292,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [The TypeScript worker started handlers after `shutdown()`](typescript-handlers-after-shutdown.md)
 - [The advised repeat of `key cancel` cancelled the next task](repeated-key-cancellation.md)
 - [The backup of a reloaded dump had the time of the server's start](backup-time-of-reloaded-dump.md)
+- [The dashboard never repeated a failed search](failed-search-is-not-repeated.md)
 - [The dashboard sent its token to another cluster](dashboard-token-of-other-cluster.md)
 - [The dashboard showed wrong states](dashboard-wrong-states.md)
 - [The emptied first replica elected itself](first-replica-elects-itself.md)
@@ -269,11 +300,15 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [The outbox example kept a key suspended after its row was corrected](outbox-corrected-row.md)
 - [The password file was ignored with several hosts](password-file-with-several-hosts.md)
 - [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)
+- [The search described an account with a scheduled payout as finished](search-omits-scheduled-task.md)
+- [The simulation excused every cancelled lease in a purged queue](checker-excused-leases-after-purge.md)
 - [The soak test did not judge its memory samples](soak-ignored-memory.md)
 - [The warning of a transaction ID wraparound stopped all queues](postgres-wraparound-warning.md)
+- [Three copies from before a growth to five replicas served alone (partly open)](copies-from-before-growth.md)
 - [Three faults of a receive that moves dead letters](sqs-receive-after-moves.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)
+- [Two disposable PostgreSQL servers could select the same port](local-postgres-port-collision.md)
 - [Two relaxed checks](relaxed-status-and-watermark-checks.md)
 - [Two running brokers with one name replaced each other](two-brokers-with-one-name.md)
 - [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
@@ -285,5 +320,6 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [`cluster up --restore` refused other shard counts](restore-of-other-shard-count.md)
 - [`getTaskPayload` broke the TypeScript client's connection after a restore](typescript-payload-task-id.md)
 - [`rate-limit delete` asked for no confirmation](unconfirmed-rate-limit-deletion.md)
+- [`store init` answered before the other nodes had joined](initialization-answered-early.md)
 - [`store recover` never finished after a replica move](recover-after-replica-move.md)
 - [`store recover` refused a majority with corrupt logs](recover-with-corrupt-logs.md)

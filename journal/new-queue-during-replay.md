@@ -22,3 +22,5 @@ Creating the queue paused would stop programs that use a new queue in a restored
 **Cost.** Seven additive fields. If `backup resume` is skipped and a queue stays paused, or the backup has none, scheduled tasks of new queues are up to 24 hours late, with a warning in the log. A marked queue's scheduled tasks need one read of the catalog after each takeover, so they wait if its store group is down at that time.
 
 **Test.** `RestoredScheduleTest`.
+
+**Open.** An independent tester (a model) found that a catalog owner of 0.4.0 does not end a replay that a newer owner has begun to time, because it does not count resumptions. No fix was tried. That case and a replay beyond the timeout are expected failures in `RestoredScheduleTest`. A resumed queue also defers its due tasks while a new queue of its group does.

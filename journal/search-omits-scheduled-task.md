@@ -11,3 +11,5 @@
 **Cost.** One additive field. With very many scheduled tasks, the search for a known key now also takes up to 2 s more, and sets `truncated`.
 
 **Test.** `ApiCommandTest.findsTheScheduledTaskOfAKeyWhoseOtherTasksHaveFinished`.
+
+**Follow-up.** An independent tester (a model) found that the search for a stuck account then took 2 s and was `truncated` beside 50,000 scheduled tasks. Only a key that would look finished needs that scan (`ScheduledKeySearchTest`).

@@ -137,6 +137,11 @@ test("a task whose claims never return is released", async (context) => {
     stream = await waitForStream(brokers);
   }
   assert.ok(stream.requests[0].releaseTask.undelivered);
+
+  // The answer of a broker of 0.4.0.
+  stream.respond(stream.requests[0], { problem: { code: "INVALID_ARGUMENT", detail: "", retryable: false } });
+  await brokers.advanceTime();
+  assert.ok(!stream.requests[1].releaseTask.undelivered);
 });
 
 for (const { outageMillis, noticeDelayMillis, isSecondLoss } of [

@@ -255,6 +255,9 @@ final class Attempt {
             String error = "the next step was refused: " + problem.getCode() + ": " + problem.getDetail();
             logger.warn("{} failed, because {}", id, error);
             report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
+        } else if (call.request.getReleaseTask().getUndelivered() && problem.getCode() == ErrorCode.INVALID_ARGUMENT) {
+            // A broker of 0.4.0 refuses ReleaseTaskRequest.undelivered.
+            report(Request.newBuilder().setReleaseTask(ReleaseTaskRequest.newBuilder()));
         } else {
             handleRejection(problem);
         }

@@ -12,6 +12,7 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.LeaseNotice;
 import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
@@ -256,6 +257,19 @@ class WorkerSessionTest {
                         .filter(Request::hasReleaseTask)
                         .map(request -> request.getReleaseTask().getReceipt())
                         .toList());
+    }
+
+    @Test
+    void repeatsReleaseWithoutFieldThatEarlierBrokerRefuses() {
+        getStream();
+        session.shutdown();
+        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(2)));
+
+        getStream().refuse(getStream().takeRequest(), ErrorCode.INVALID_ARGUMENT);
+
+        assertEquals(
+                ReleaseTaskRequest.newBuilder().setReceipt("r2").build(),
+                getStream().takeRequest().getReleaseTask());
     }
 
     @Test

@@ -1,8 +1,13 @@
 package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.v1.LeasedTask;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +54,24 @@ class HandOutConfirmationTest {
         broker.restart();
         broker.advanceMillis(31_000);
         assertEquals(expectedCount, broker.leaseTask("payout").getUnconfirmedAttemptCount());
+    }
+
+    @Test
+    void recordsRedrivePolicyOfEarlierReleaseWhenQueueIsRead() {
+        broker.call("update_queue {queue: 'q' labels {key: 'sqs:attribute:RedrivePolicy' value: '{}'}}");
+        byte[] descriptorKey = RowKeys.forPartition(task.getQueueId(), RowKeys.DESCRIPTOR_SUFFIX);
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> Arrays.equals(key, descriptorKey)
+                ? RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder()
+                        .clearHasRedrivePolicy()
+                        .build()
+                        .toByteArray()
+                : value));
+
+        broker.call("get_queue {queue: 'q'}");
+        broker.restart();
+
+        broker.enqueueTasks("q", "b", "payout");
+        assertTrue(broker.leaseTask("payout").getUnconfirmed());
     }
 
     @Test

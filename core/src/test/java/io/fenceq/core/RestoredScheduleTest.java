@@ -13,6 +13,7 @@ import io.fenceq.core.shard.catalog.ReplayRecords;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +184,31 @@ class RestoredScheduleTest {
         setPaused("payouts", true);
         broker.advanceMillis(1_100);
         assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void joinBehindAReplayOfOverOneDay() {
+        setPaused("fees", false);
+        scheduleRefundInNewGroup();
+        broker.stepWallClock(Duration.ofHours(25).toMillis());
+        broker.advanceMillis(1_100);
+        broker.enqueueTasks("refunds", "a", "charge");
+
+        KnownIssue.expectFailure(
+                "but was: <[refund, charge]>", () -> assertEquals(List.of("charge", "refund"), broker.drainTasks()));
+    }
+
+    @Test
+    void joinIfAnEarlierReleaseResumesOnlyTheLastQueue() {
+        setPaused("fees", false);
+        resumeInCatalogAsEarlierRelease();
+        scheduleRefundInNewGroup();
+        broker.advanceMillis(60_000);
+
+        KnownIssue.expectFailure(
+                "but was: <SCHEDULED>",
+                () -> assertEquals(
+                        TaskState.READY, broker.getTask("refunds", "refund").getState()));
     }
 
     @Test

@@ -50,6 +50,8 @@ public final class QueuePartition extends Row {
 
     private QueueDescriptor descriptor;
     private long storedVersion;
+    /** The descriptor differs from the stored one of the same version. */
+    private boolean isDescriptorDirty;
     /** The totals at the time of loading or release, which those of the shard include. */
     private PartitionTotals countedTotals = PartitionTotals.getDefaultInstance();
 
@@ -210,6 +212,15 @@ public final class QueuePartition extends Row {
         if (!acceptsTasks()) partitions.listener.onPartitionDeleted(this);
     }
 
+    /** Release 0.4.0 wrote descriptors without has_redrive_policy. */
+    public void recordRedrivePolicy(QueueDescriptor queue) {
+        if (queue.getVersion() != storedVersion || queue.getVersion() != descriptor.getVersion()) return;
+        if (!queue.getHasRedrivePolicy() || descriptor.getHasRedrivePolicy()) return;
+        descriptor = descriptor.toBuilder().setHasRedrivePolicy(true).build();
+        isDescriptorDirty = true;
+        markChanged();
+    }
+
     /** Writes the labels of {@code queue} with the change that must follow, unless the partition has a later version. */
     public void storeLabels(QueueDescriptor queue) {
         if (queue.getVersion() >= descriptor.getVersion()) pendingLabelCopy = queue;
@@ -254,7 +265,8 @@ public final class QueuePartition extends Row {
             pendingLabelCopy = null;
         }
         counters.checkInvariants(storage.tenure.getTaskIdLimit());
-        if (storedVersion != descriptor.getVersion()) {
+        if (storedVersion != descriptor.getVersion() || isDescriptorDirty) {
+            isDescriptorDirty = false;
             byte[] descriptorKey = RowKeys.forPartition(getQueueId(), RowKeys.DESCRIPTOR_SUFFIX);
             mutations.put(descriptorKey, descriptor.toByteArray(), Mutations.NEVER_EXPIRES);
             storedVersion = descriptor.getVersion();
@@ -269,7 +281,8 @@ public final class QueuePartition extends Row {
 
     @Override
     public int countVariableBytes() {
-        return (storedVersion == descriptor.getVersion() && !isDeleted() ? 0 : descriptor.getSerializedSize())
+        boolean isDescriptorStored = storedVersion == descriptor.getVersion() && !isDeleted() && !isDescriptorDirty;
+        return (isDescriptorStored ? 0 : descriptor.getSerializedSize())
                 + (pendingLabelCopy == null ? 0 : pendingLabelCopy.getSerializedSize());
     }
 

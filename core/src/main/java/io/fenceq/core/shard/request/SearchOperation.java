@@ -55,6 +55,9 @@ final class SearchOperation extends RequestOperation {
     private final List<TaskMatch> taskMatches = new ArrayList<>();
     private final List<OrderingKeyMatch> keyMatches = new ArrayList<>();
     private final Set<Long> probedGroupIds = new HashSet<>();
+    /** The groups in which the key is paused or has an unfinished task, so it cannot be taken for finished. */
+    private final Set<String> groupsWithKeyRow = new HashSet<>();
+
     private final SearchTasksRequest search = request.getRequest().getSearchTasks();
     private final @Nullable StepKey searchedStep = StepKey.parse(search.getText());
 
@@ -116,7 +119,11 @@ final class SearchOperation extends RequestOperation {
                 .filter(queue ->
                         isSearchedPartition(queue.name, queue.getPartitionIndex(shard.getId()), queue.partitionCount))
                 .map(queue -> createScheduledPartition(queue.queueId, createKeyMatch(queue.groupName, queue.name)));
-        return Stream.concat(loaded, evicted).toList();
+        return Stream.concat(loaded, evicted).filter(this::needsScan).toList();
+    }
+
+    private boolean needsScan(ScheduledPartition partition) {
+        return !groupsWithKeyRow.contains(partition.getMatch().getOrderingGroup());
     }
 
     private boolean isSearchedPartition(String queue, int index, int partitionCount) {
@@ -191,17 +198,20 @@ final class SearchOperation extends RequestOperation {
         probeTask(queue.getQueueId(), search.getText(), null);
         GroupRecord group = queue.getGroup();
         if (!probedGroupIds.add(group.getGroupId())) return;
-        probeOrderingKey(
-                shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText()),
-                () -> addMatch(keyMatches, createKeyMatch(queue)));
+        probeOrderingKey(group, () -> addMatch(keyMatches, createKeyMatch(queue)));
     }
 
     /** The commit that deletes a key's row adds to its history, so the history is read second. */
-    private void probeOrderingKey(ByteString keyRow, Runnable onPresent) {
+    private void probeOrderingKey(GroupRecord group, Runnable onPresent) {
+        ByteString keyRow = shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText());
         beginWait();
         shard.reader.readRow(keyRow.toByteArray(), keyRow.size(), value -> {
-            if (value != null) onPresent.run();
-            else probeHistory(keyRow, onPresent);
+            if (value != null) {
+                groupsWithKeyRow.add(group.getName());
+                onPresent.run();
+            } else {
+                probeHistory(keyRow, onPresent);
+            }
             endWait();
         });
     }

@@ -47,6 +47,7 @@ public final class SyncPartitionOperation extends RequestOperation {
         }
         if ((isCreation || isUpdate) && request.getSyncPartition().getStoresLabels()) partition.storeLabels(queue);
         if (isCreation) partition.markChanged();
+        partition.recordRedrivePolicy(queue);
         if (isUpdate) {
             partition.setDescriptor(queue);
             shard.lifecycle.deadlines.checkDeferredTasks();

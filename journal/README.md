@@ -130,6 +130,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A late extension shortened a confirmed lease](late-extension-copy.md)
 - [A lease expired before its hand-out was committed](lease-expired-before-hand-out.md)
 - [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
+- [A long backoff keeps `FenceqTaskKeepsFailing` from firing](long-backoff-ends-alert.md)
 - [A long gRPC refusal changed its status](grpc-trailer-size.md)
 - [A long poll applied a redrive policy that had been removed](long-poll-uses-removed-redrive-policy.md)
 - [A lost disk stopped the store after `store recover --outdated-copies`](lost-disk-after-accepted-rollback.md)
@@ -271,6 +272,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
 - [One store group could hold all worker slots](store-group-holds-worker-slots.md)
 - [Opening streams in bulk delayed other calls](stream-flood-delays-calls.md)
+- [Polls of many evicted, rate-limited queues fail](polls-of-evicted-rate-limited-queues.md)
 - [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
 - [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
 - [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)
@@ -314,6 +316,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [TypeScript calls rejected with other errors than `FenceqError`](typescript-error-types.md)
 - [Valid URL parameters were refused](valid-url-parameters-refused.md)
 - [Waiting polls could get completions refused](polls-refuse-completions.md)
+- [Wall clocks that are far off](wrong-wall-clocks.md)
 - [`backup resume` failed on a queue that had been deleted](resume-of-deleted-queue.md)
 - [`chmod -R` made intact replicas suspect](chmod-makes-replicas-suspect.md)
 - [`close()` returned early in a handler of another client](close-in-handler-of-another-client.md)

@@ -23,6 +23,12 @@ virtual machine with JDK 17. The two builds alternated, in the order of the tabl
 | fcbb8fb | 3.06 / 13.11 / 26.37 | 296.6 | 0.35 |
 | 0.4.0 | 2.82 / 86.08 / 150.27 | 289.3 | 0.04 |
 | fcbb8fb | 2.58 / 19.65 / 36.93 | 288.7 | 0.02 |
+| 0.4.0 | 2.32 / 7.54 / 38.56 | 270.3 | 0.14 |
+| 873debc | 2.52 / 9.03 / 33.22 | 276.5 | 0.19 |
+| 0.4.0 | 2.11 / 5.19 / 8.94 | 262.6 | 0.02 |
+| 873debc | 2.22 / 6.22 / 14.74 | 272.7 | 0.02 |
+| 0.4.0 | 2.16 / 5.60 / 13.58 | 264.2 | 0.02 |
+| 873debc | 2.46 / 8.16 / 15.69 | 277.9 | 0.08 |
 
-Latency follows the steal, so these runs do not separate the builds. ead904b, 0dc0be4 and fcbb8fb have successively more of the fixes, and each ran on another machine of that type.
-Their median CPU times are 5%, 2% and 4% above those of 0.4.0, and the ranges overlap. No fix was measured alone.
+Latency follows the steal, so the earlier runs do not separate the builds. ead904b, 0dc0be4 and fcbb8fb have successively more of the fixes, and each ran on another machine of that type.
+Their median CPU times are 5%, 2% and 4% above those of 0.4.0, and the ranges overlap. The host of 873debc was quiet: its median CPU time is 5% higher, and its median p50 and p99 are 0.3 and 2.6 ms higher. No fix was measured alone.

@@ -11,3 +11,5 @@
 **Cost.** The initialization takes a few status exchanges longer.
 
 **Test.** `StoreNodeTest.toleratesLossOfFirstNodeAsSoonAsInitializationReturns`.
+
+**Follow-up.** An independent tester (a model) found that the command then timed out on a node that was joining an existing cluster. Only an initial member waits (`InitializationTest`).

@@ -21,3 +21,5 @@ as after a trial run; only the operator's intent differs. The brokers with those
 
 **Tests.** In `WitnessTest`: `recordsLossOfUnlistedWitnessUnderAnotherUrl`, `recordsLossOfCopyFromBeforeUpgrade`, and against false alarms `recordsNoLossAfterTrialRunThatPrecedesRestartOrUpgrade`.
 `knownIssueRecordsLossAfterReturnFromConcurrentCopy` is the expected failure for what remains.
+
+**Open around an upgrade.** An independent tester (a model) found two cases, now expected failures in `WitnessTest`; no fix was tried. The first outage of a 0.4.0 database ends at its server's start instead of its first use, so an idle running copy passes for a trial. And later outages ignore the commits of 0.4.0, so a trial can pass for a loss.

@@ -17,6 +17,8 @@ import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationWindowTest {
     private final SingleBroker broker = new SingleBroker();
@@ -68,6 +70,25 @@ class DeduplicationWindowTest {
         assertTrue(enqueueTask("first").getDuplicate());
         broker.advanceMillis(300_001);
         assertFalse(enqueueTask("second").getDuplicate());
+    }
+
+    /** With the smaller lag, the next owner reads the same rows and times as after an immediate restart with a correct clock. */
+    @ParameterizedTest
+    @ValueSource(longs = {301_000, 400_000})
+    void discardsNoTaskAfterAnOutageIfTheClockIsBehind(long clockLagMillis) {
+        restartAfterWindow(clockLagMillis);
+        var response = broker.await(broker.submit("enqueue_task {" + formatTask("second") + "}"));
+
+        KnownIssue.expectFailure(
+                "discarded after the window",
+                () -> assertFalse(response.getEnqueueTask().hasOriginal(), "discarded after the window"));
+    }
+
+    private void restartAfterWindow(long clockLagMillis) {
+        enqueueTask("first");
+        broker.pauseMillis(301_000);
+        broker.stepWallClock(-clockLagMillis);
+        broker.restart();
     }
 
     @Test

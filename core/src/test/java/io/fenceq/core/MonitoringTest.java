@@ -12,6 +12,7 @@ import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,22 @@ class MonitoringTest {
         broker.failTask(broker.leaseTask("delayed"), "retry_delay_millis: 600000");
         assertEquals(3, getBacklog().getTopQueues(0).getRecentFailureCount());
 
+        broker.advanceMillis(301_000);
+        assertEquals(0, getBacklog().getTopQueues(0).getRecentFailureCount());
+    }
+
+    @Test
+    void reportsFailuresThroughoutALongBackoffUntilTheTaskIsCancelled() {
+        broker.createQueue("charges", "retry_initial_millis: 3600000 retry_max_millis: 3600000");
+        broker.enqueueTasks("charges", "account-1", "declined", "successor");
+        broker.failTask(broker.leaseTask("declined"), "");
+        broker.advanceMillis(900_000);
+        KnownIssue.expectFailure(
+                "but was: <0>",
+                () -> assertEquals(1, getBacklog().getTopQueues(0).getRecentFailureCount()));
+
+        broker.call(
+                "repair_task {queue: 'charges' task_key: 'declined' action: CANCEL successors: RELEASE_SUCCESSORS}");
         broker.advanceMillis(301_000);
         assertEquals(0, getBacklog().getTopQueues(0).getRecentFailureCount());
     }

@@ -303,6 +303,35 @@ class WitnessTest {
     }
 
     @Test
+    void recordsLossOfCopyThatStartedBeforeUpgrade(@TempDir Path upgradedStateDirectory) throws Exception {
+        store.close();
+        copyFiles();
+        copy.restart();
+        executeSql(copy, DROP_TABLES_OF_UPGRADE);
+        restartServer(server);
+        commitWithNewClient(server.getUrl("postgres"), upgradedStateDirectory, 1);
+        server.kill();
+        clients.assertRefused(copy.getUrl("postgres"), upgradedStateDirectory, "under another URL");
+
+        KnownIssue.expectFailure(
+                "the database was accepted",
+                () -> clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits"));
+    }
+
+    @Test
+    void recordsNoLossAfterTrialRunWhileOnlyEarlierReleaseServes(@TempDir Path trialStateDirectory) throws Exception {
+        store.close();
+        commitOnConcurrentCopy(trialStateDirectory);
+        executeSql(
+                server,
+                "INSERT INTO fenceq.members VALUES ('old', 1, '', '', false, 1, 1e6 * extract(epoch FROM now()))");
+        restartServer(server);
+        clients.assertRefused(url, trialStateDirectory, "");
+
+        KnownIssue.expectFailure("lacks commits", () -> assertDoesNotThrow(() -> clients.connectClient(url, null)));
+    }
+
+    @Test
     void usesNoOutdatedPrimaryThatPrecedesCurrentOneInUrl() throws Exception {
         copyFiles();
         store.write(createCommit(1, "confirmed"));

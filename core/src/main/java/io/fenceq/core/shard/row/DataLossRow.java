@@ -25,6 +25,9 @@ public final class DataLossRow extends Row {
     /** Up to this age of a task its bound rises once per millisecond. Later it rises once per second, to fit 31 bits. */
     private static final long FAST_GROWTH_MILLIS = Duration.ofDays(7).toMillis();
 
+    /** Only a wall clock that is decades ahead reaches it. It leaves room for further attempts. */
+    private static final int MAX_ATTEMPT_BOUND = 2_100_000_000;
+
     private static final long SLOW_GROWTH_INTERVAL_MILLIS = 1000;
 
     /** The epoch of the latest {@link DataLossMarker}, or 0 if the shard never had one. */
@@ -119,6 +122,7 @@ public final class DataLossRow extends Row {
 
     private static int getAttemptBound(MutableTaskRecord task, long clockEpoch) {
         long ageMillis = Math.max(0, clockEpoch - LeaseRecord.deriveEpochFromClock(task.enqueuedAt));
-        return Math.toIntExact(clockEpoch / SLOW_GROWTH_INTERVAL_MILLIS + Math.min(ageMillis, FAST_GROWTH_MILLIS));
+        return (int) Math.min(
+                clockEpoch / SLOW_GROWTH_INTERVAL_MILLIS + Math.min(ageMillis, FAST_GROWTH_MILLIS), MAX_ATTEMPT_BOUND);
     }
 }

@@ -365,7 +365,9 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     }
 
     boolean isInitializing() {
-        return context.identity().isInitializationRequested() && !hasSeenAllMembersIntact;
+        return context.identity().isInitializationRequested()
+                && !hasSeenAllMembersIntact
+                && context.identity().getInitialMembers().contains(context.getNodeName());
     }
 
     @Nullable

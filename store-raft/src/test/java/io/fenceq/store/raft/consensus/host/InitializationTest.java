@@ -2,6 +2,7 @@ package io.fenceq.store.raft.consensus.host;
 
 import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -54,6 +55,21 @@ final class InitializationTest {
             assertEquals(
                     clusterId, cluster.getReplica("a").host.whenClusterKnown().join());
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void endsInitializationOfANodeThatJoinsAnExistingCluster() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            TestCluster.NAMES.forEach(cluster::stopReplica);
+            cluster.assignAddress("d");
+            ConsensusHost<?> added = cluster.startReplica("d").host;
+            added.initializeCluster();
+
+            cluster.startReplica("a");
+            added.whenClusterKnown().join();
+
+            assertFalse(added.isInitializing());
         }
     }
 

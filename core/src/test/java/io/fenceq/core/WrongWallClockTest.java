@@ -1,0 +1,63 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.store.testing.KnownIssue;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WrongWallClockTest {
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long CENTURY_MILLIS = 36_500 * DAY_MILLIS;
+
+    private final SingleBroker broker = new SingleBroker();
+
+    @BeforeEach
+    void createQueue() {
+        broker.createQueue("q", "");
+    }
+
+    @Test
+    void continuesATaskWhenTheClockIsACenturyAhead() {
+        broker.enqueueTasks("q", "a", "task");
+        String receipt = broker.leaseTask("task").getReceipt();
+        broker.stepWallClock(CENTURY_MILLIS);
+        broker.call("complete_task {receipt: '" + receipt + "' next_step {queue: 'q' payload: ''}}");
+
+        assertEquals(1, broker.leaseTasks().size());
+    }
+
+    @Test
+    void raisesAttemptsAfterARestoreWhoseClockIsACenturyAhead() {
+        broker.enqueueTasks("q", "a", "task");
+        broker.stepWallClock(CENTURY_MILLIS);
+        broker.restoreShards(broker.takeSnapshot(), shard -> true);
+        LeasedTask first = broker.leaseTask("task");
+        broker.failTask(first, "retry_delay_millis: 0");
+        broker.advanceMillis(1_010);
+
+        assertTrue(broker.leaseTask("task").getAttempt() > first.getAttempt());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run_at", "schedule_at"})
+    void confirmsARepeatWhenTheClockIsBehind(String field) {
+        String request = formatEnqueue(field, 364 * DAY_MILLIS);
+        broker.call(request);
+        broker.stepWallClock(-2 * DAY_MILLIS);
+        var response = broker.await(broker.submit(request));
+
+        KnownIssue.expectFailure(
+                "INVALID_ARGUMENT", () -> assertTrue(response.getEnqueueTask().getDuplicate(), response.toString()));
+    }
+
+    private String formatEnqueue(String field, long delayMillis) {
+        return "enqueue_task {queue: 'q' task_key: 'task' payload: '' %s: %d}"
+                .formatted(field, broker.getWallMillis() + delayMillis);
+    }
+}

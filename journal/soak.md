@@ -44,3 +44,13 @@ descriptors, live heap and disk were level too, but its allocations through `mal
 
 The replica's live heap rose from 1,058 MiB in minute 22 to 1,281 MiB in minute 57. The script keeps only the total of each class histogram, so it is not known whether
 this is a leak or buffers that grow to a bound. The next run should keep the histograms.
+
+## 0.4.1
+
+The last run of 0.4.0 (seed 401, 5 minutes of retention, 16 cores) failed 3,485,942 enqueues, and its replica's live heap reached 1,275 MiB.
+
+| Build and load | Result |
+|---|---|
+| 7cebaca, default, 12 cores of a busy machine | Stopped after 5 minutes: it completed about half of the load from the start. 0.4.0 did the same there. |
+| 7cebaca, 4,000 tasks/s, 8 cores | No violation and no failed enqueue. The memory verdict failed: the broker's resident memory fell from 1.3 to 0.8 GiB, rose to 1.7 GiB and ended at 1.3 GiB. The machine probably reclaimed idle pages. |
+| c733bdf, default, 20 cores | No violation, and the memory verdict passed. **9,014 enqueues failed; the cause is not known yet.** |

@@ -89,8 +89,7 @@ class RestoredScheduleTest {
 
     @Test
     void awaitTheReplayAlsoInAQueueThatIsCreatedDuringIt() {
-        cancelTasks("payouts", "1", "3", "5");
-        cancelTasks("fees", "2", "4", "6");
+        cancelRestoredTasks();
         broker.advanceMillis(1_100);
         broker.createQueue("refunds", "");
         scheduleTask("refunds", "refund", -1);
@@ -118,7 +117,7 @@ class RestoredScheduleTest {
         scheduleRefundInNewGroup();
         assertEquals(List.of(), broker.drainTasks());
         switch (cause) {
-            case "earlier release" -> resumeInCatalogAsEarlierRelease();
+            case "earlier release" -> resumeInCatalogAsEarlierRelease("fees", "payouts");
             case "own update" -> setPaused("refunds", false);
             default -> deleteRestoredQueues();
         }
@@ -138,14 +137,7 @@ class RestoredScheduleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "false, own update",
-        "true, own update",
-        "false, marker",
-        "true, last queue",
-        "false, timeout",
-        "true, timeout"
-    })
+    @CsvSource({"false, own update", "true, own update", "false, marker", "true, marker", "true, last queue"})
     void joinBehindTheReplayWithoutAllRestoredQueuesPaused(boolean hasQueuesInBackup, String cause) {
         if (hasQueuesInBackup) {
             setPaused("fees", false);
@@ -154,15 +146,14 @@ class RestoredScheduleTest {
             backUpAndRestore();
         }
         scheduleRefundInNewGroup();
-        broker.stepWallClock(Duration.ofHours(23).toMillis());
+        broker.stepWallClock(Duration.ofDays(30).toMillis());
         broker.restoreShards(broker.takeSnapshot(), shard -> true);
         broker.advanceMillis(3_000);
         broker.enqueueTasks("refunds", "a", "charge");
         switch (cause) {
             case "own update" -> setPaused("refunds", false);
             case "marker" -> broker.createQueue(ReplayRecords.END_MARKER_QUEUE, "");
-            case "last queue" -> setPaused("payouts", true);
-            default -> broker.stepWallClock(Duration.ofHours(1).toMillis());
+            default -> setPaused("payouts", true);
         }
         broker.advanceMillis(1_100);
 
@@ -188,27 +179,89 @@ class RestoredScheduleTest {
 
     @Test
     void joinBehindAReplayOfOverOneDay() {
+        cancelRestoredTasks();
         setPaused("fees", false);
         scheduleRefundInNewGroup();
         broker.stepWallClock(Duration.ofHours(25).toMillis());
         broker.advanceMillis(1_100);
         broker.enqueueTasks("refunds", "a", "charge");
+        setPaused("payouts", false);
+        broker.advanceMillis(1_100);
 
-        KnownIssue.expectFailure(
-                "but was: <[refund, charge]>", () -> assertEquals(List.of("charge", "refund"), broker.drainTasks()));
+        assertEquals(List.of("charge", "refund"), broker.drainTasks());
     }
 
     @Test
     void joinIfAnEarlierReleaseResumesOnlyTheLastQueue() {
         setPaused("fees", false);
-        resumeInCatalogAsEarlierRelease();
+        resumeInCatalogAsEarlierRelease("payouts");
         scheduleRefundInNewGroup();
         broker.advanceMillis(60_000);
+
+        assertEquals(TaskState.READY, broker.getTask("refunds", "refund").getState());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void awaitTheLastQueueIfAnEarlierReleaseResumesTheFirst(boolean isRecovered) {
+        cancelRestoredTasks();
+        scheduleRefundInNewGroup();
+        resumeInCatalogAsEarlierRelease("fees");
+        if (isRecovered) broker.restoreShards(broker.takeSnapshot(), shard -> true);
+        broker.advanceMillis(3_000);
+        setPaused("fees", false);
+        broker.advanceMillis(1_100);
+        broker.enqueueTasks("refunds", "a", "charge");
+        setPaused("payouts", false);
+        broker.advanceMillis(1_100);
+
+        assertEquals(List.of("charge", "refund"), broker.drainTasks());
+    }
+
+    @Test
+    void joinIfAnEarlierReleaseResumesAQueueAndPausesItAgain() {
+        resumeInCatalogAsEarlierRelease("fees", "payouts");
+        setPausedInCatalogAsEarlierRelease(true, "fees");
+        scheduleRefundInNewGroup();
+        broker.advanceMillis(3_000);
 
         KnownIssue.expectFailure(
                 "but was: <SCHEDULED>",
                 () -> assertEquals(
                         TaskState.READY, broker.getTask("refunds", "refund").getState()));
+    }
+
+    @Test
+    void joinIfAQueueIsPausedAfterAnEarlierReleaseHasResumedAll() {
+        resumeInCatalogAsEarlierRelease("fees", "payouts");
+        setPaused("fees", true);
+        scheduleRefundInNewGroup();
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinAfterTheEndMarkerAndARecovery(boolean isMarkerLostInCatalog) {
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.call("create_queue {queue: '%s' ordering_group: 'marker'}".formatted(ReplayRecords.END_MARKER_QUEUE));
+        broker.call("delete_queue {queue: '%s'}".formatted(ReplayRecords.END_MARKER_QUEUE));
+        broker.restoreShards(
+                isMarkerLostInCatalog ? snapshot : broker.takeSnapshot(), shard -> shard == Context.CATALOG_SHARD);
+        scheduleRefundInNewGroup();
+
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"create_queue {queue: 'refunds' ordering_group: 'refunds'", "update_queue {queue: 'fees'"})
+    void discardsTheProbeLabel(String change) {
+        var response = broker.call(change + " labels {key: '" + ReplayRecords.PROBE_LABEL + "'}}");
+
+        assertEquals(
+                0,
+                response.getCreateQueue().getLabelsCount()
+                        + response.getUpdateQueue().getLabelsCount());
     }
 
     @Test
@@ -224,9 +277,13 @@ class RestoredScheduleTest {
         assertEquals(List.of("refund"), broker.drainTasks());
     }
 
-    private void deleteRestoredQueues() {
+    private void cancelRestoredTasks() {
         cancelTasks("payouts", "1", "3", "5");
         cancelTasks("fees", "2", "4", "6");
+    }
+
+    private void deleteRestoredQueues() {
+        cancelRestoredTasks();
         for (String queue : List.of("payouts", "fees")) broker.call("delete_queue {queue: '" + queue + "'}");
     }
 
@@ -236,12 +293,17 @@ class RestoredScheduleTest {
         broker.advanceMillis(1);
     }
 
-    /** Release 0.4.0 keeps awaits_replay and replay_queues. */
-    private void resumeInCatalogAsEarlierRelease() {
+    private void resumeInCatalogAsEarlierRelease(String... queues) {
+        setPausedInCatalogAsEarlierRelease(false, queues);
+    }
+
+    /** Release 0.4.0 keeps awaits_replay and awaited_queue_count. */
+    private void setPausedInCatalogAsEarlierRelease(boolean isPaused, String... queues) {
         broker.restartWithWrites(broker.convertSnapshot((key, value) -> {
             if (key[0] != RowKeys.QUEUE_NAME) return value;
             QueueDescriptor.Builder queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
-            queue.getSettingsBuilder().setPaused(false);
+            if (List.of(queues).contains(queue.getName()))
+                queue.getSettingsBuilder().setPaused(isPaused);
             return queue.build().toByteArray();
         }));
     }

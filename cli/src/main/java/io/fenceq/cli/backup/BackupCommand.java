@@ -1,6 +1,7 @@
 package io.fenceq.cli.backup;
 
 import static io.fenceq.core.shard.catalog.ReplayRecords.END_MARKER_QUEUE;
+import static io.fenceq.core.shard.catalog.ReplayRecords.PROBE_LABEL;
 
 import com.google.common.collect.Lists;
 import io.fenceq.cli.connection.ConnectionOptions;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -138,6 +140,9 @@ public final class BackupCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
 
+        /** A catalog owner of 0.4.0 has answered a request whose purpose it ignores. */
+        private final AtomicBoolean hasOldCatalogOwner = new AtomicBoolean();
+
         @Override
         public Integer call() throws IOException, InterruptedException {
             BackupSummary summary = BackupSummary.verifyFile(file.path);
@@ -145,7 +150,8 @@ public final class BackupCommand {
             try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
                 if (summary.queueCount() == 0) endReplay(client);
                 updateQueues(summary.pausedQueues(), queue -> confirmPause(client, queue));
-                resumedCount = updateQueues(summary.runningQueues(), queue -> setPaused(client, queue, false));
+                resumedCount = updateQueues(
+                        summary.runningQueues(), queue -> updateQueue(client, createPauseUpdate(queue, false)));
             }
             if (resumedCount == 0 && !summary.runningQueues().isEmpty()) {
                 throw new IOException("the cluster has none of the backup's "
@@ -153,14 +159,23 @@ public final class BackupCommand {
                         + file.path);
             }
             System.out.println("Resumed " + resumedCount + " of the backup's " + summary.queueCount() + " queues.");
+            if (hasOldCatalogOwner.get()) {
+                throw new IOException("a broker of 0.4.0 cannot end the replay, so newer brokers may keep deferring"
+                        + " scheduled tasks; upgrade all brokers, and run the command again");
+            }
             return 0;
         }
 
         /** Without restored queues, no resume ends the replay. */
-        private static void endReplay(FenceqClient client) throws IOException, InterruptedException {
+        private void endReplay(FenceqClient client) throws IOException, InterruptedException {
             Request.Builder request = Request.newBuilder();
-            request.getCreateQueueBuilder().setQueue(END_MARKER_QUEUE).setOrderingGroup(END_MARKER_QUEUE);
-            awaitUpdate(client.callAsync(request.build()));
+            request.getCreateQueueBuilder()
+                    .setQueue(END_MARKER_QUEUE)
+                    .setOrderingGroup(END_MARKER_QUEUE)
+                    .putLabels(PROBE_LABEL, "");
+            CompletableFuture<Response> creation = client.callAsync(request.build());
+            if (awaitUpdate(creation) && creation.join().getCreateQueue().containsLabels(PROBE_LABEL))
+                hasOldCatalogOwner.set(true);
             request.getDeleteQueueBuilder().setQueue(END_MARKER_QUEUE);
             awaitUpdate(client.callAsync(request.build()));
         }
@@ -178,20 +193,32 @@ public final class BackupCommand {
         }
 
         /** Replaces the restore's pause, which defers scheduled tasks, with an ordinary one. */
-        private static CompletableFuture<Response> confirmPause(FenceqClient client, String queue) {
+        private CompletableFuture<Response> confirmPause(FenceqClient client, String queue) {
             return getQueue(client, queue)
-                    .thenCompose(
-                            response -> response.getGetQueue().getSettings().getPaused()
-                                    ? setPaused(client, queue, true)
-                                    : CompletableFuture.completedFuture(response));
+                    .thenCompose(response -> response.getGetQueue()
+                                    .getSettings()
+                                    .getPaused()
+                            ? updateQueue(client, createPauseUpdate(queue, true).putLabels(PROBE_LABEL, ""))
+                                    .thenCompose(result -> checkProbeLabel(client, queue, result))
+                            : CompletableFuture.completedFuture(response));
         }
 
-        private static CompletableFuture<Response> setPaused(FenceqClient client, String queue, boolean isPaused) {
-            return client.callAsync(Request.newBuilder()
-                            .setUpdateQueue(UpdateQueueRequest.newBuilder()
-                                    .setQueue(queue)
-                                    .setSettings(QueueSettings.newBuilder().setPaused(isPaused)))
-                            .build())
+        private CompletableFuture<Response> checkProbeLabel(FenceqClient client, String queue, Response result) {
+            if (!result.getUpdateQueue().containsLabels(PROBE_LABEL)) return CompletableFuture.completedFuture(result);
+            hasOldCatalogOwner.set(true);
+            return updateQueue(
+                    client, UpdateQueueRequest.newBuilder().setQueue(queue).addRemovedLabels(PROBE_LABEL));
+        }
+
+        private static UpdateQueueRequest.Builder createPauseUpdate(String queue, boolean isPaused) {
+            return UpdateQueueRequest.newBuilder()
+                    .setQueue(queue)
+                    .setSettings(QueueSettings.newBuilder().setPaused(isPaused));
+        }
+
+        private static CompletableFuture<Response> updateQueue(FenceqClient client, UpdateQueueRequest.Builder update) {
+            String queue = update.getQueue();
+            return client.callAsync(Request.newBuilder().setUpdateQueue(update).build())
                     // The outcome is unknown if a retry finds the queue deleted. A read then says QUEUE_NOT_FOUND.
                     .exceptionallyCompose(failure ->
                             getQueue(client, queue).thenCompose(response -> CompletableFuture.failedFuture(failure)));

@@ -115,9 +115,10 @@ public final class CatalogOperation extends RequestOperation {
                     .setName(creation.getQueue())
                     .setGroup(group.toBuilder().clearQueueCount())
                     .setVersion(1)
-                    .setIsCreatedDuringReplay(ReplayRecords.isRunning(catalog, shard.context.getWallMillis()))
+                    .setIsCreatedDuringReplay(ReplayRecords.mayBeRunning(catalog))
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
                     .putAllLabels(creation.getLabelsMap())
+                    .removeLabels(ReplayRecords.PROBE_LABEL)
                     .build());
             isLazyCreation = group.getPartitionCount() > 1
                     && group.getQueueCount() >= shard.context.options.getMaxIdlePartitions();
@@ -183,8 +184,8 @@ public final class CatalogOperation extends RequestOperation {
             QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
             if (update.getSettings().hasPaused()) next.clearAwaitsReplay().clearIsCreatedDuringReplay();
             update.getRemovedLabelsList().forEach(next::removeLabels);
-            String excess =
-                    Labels.findExcess(next.putAllLabels(update.getLabelsMap()).getLabelsMap());
+            next.putAllLabels(update.getLabelsMap()).removeLabels(ReplayRecords.PROBE_LABEL);
+            String excess = Labels.findExcess(next.getLabelsMap());
             if (excess != null) {
                 refuseChange(ErrorCode.INVALID_ARGUMENT, excess);
                 return;
@@ -195,7 +196,7 @@ public final class CatalogOperation extends RequestOperation {
             row.setValue(next.build());
             if (catalogRow != null) {
                 CatalogRecord.Builder catalog = requireNonNull(catalogRow.getValue()).toBuilder();
-                ReplayRecords.recordResume(catalog, queue, shard.context.getWallMillis());
+                ReplayRecords.removeAwaitedQueue(catalog, queue);
                 catalogRow.setValue(catalog.build());
             }
         }
@@ -231,8 +232,7 @@ public final class CatalogOperation extends RequestOperation {
             queueRow.setValue(null);
             CatalogRecord.Builder catalog = requireNonNull(catalogRow.getValue()).toBuilder();
             catalog.setMaxDeletedTaskId(Math.max(catalog.getMaxDeletedTaskId(), deletion.getMaxTaskId()));
-            if (expected.getAwaitsReplay())
-                ReplayRecords.recordDeletion(catalog, expected, shard.context.getWallMillis());
+            if (expected.getAwaitsReplay()) ReplayRecords.removeAwaitedQueue(catalog, expected);
             if (!catalog.build().equals(catalogRow.getValue())) catalogRow.setValue(catalog.build());
             replyWithQueue(null);
         } else {

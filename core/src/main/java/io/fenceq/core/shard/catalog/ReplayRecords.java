@@ -1,52 +1,39 @@
 package io.fenceq.core.shard.catalog;
 
 import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.CatalogRecordOrBuilder;
 import io.fenceq.core.proto.QueueDescriptor;
-import java.time.Duration;
-import java.util.List;
 
 /**
- * Changes the catalog's record of the replay after a restore. The replay ends once `paused` has been set on every awaited
- * queue. An operator may never do that, so it has a deadline from the time at which the cluster can hand out tasks.
+ * The catalog's record of the replay after a restore. The replay ends once `paused` has been set on every awaited queue. It
+ * has no timeout, because a scheduled task would then overtake the tasks that are replayed later.
  */
 public final class ReplayRecords {
     /** The creation of this queue ends the replay. Unlike a new request type, brokers of every release accept it. */
     public static final String END_MARKER_QUEUE = "fenceq.end-of-replay";
 
-    private static final long TIMEOUT_MILLIS = Duration.ofHours(24).toMillis();
+    /** The catalog discards this label. If a change's result has it, an owner of 0.4.0 made the change, and ended no replay. */
+    public static final String PROBE_LABEL = "fenceq:end-of-replay";
 
     private ReplayRecords() {}
 
-    static boolean isRunning(CatalogRecord.Builder catalog, long wallMillis) {
-        return catalog.getReplayQueuesCount() > 0 || wallMillis < catalog.getReplayDeadlineMillis();
+    /** Stays true if a catalog owner of 0.4.0 has resumed or deleted an awaited queue. */
+    public static boolean mayBeRunning(CatalogRecordOrBuilder catalog) {
+        return catalog.getAwaitedQueueCount() > 0 || catalog.getAwaitsEndMarker();
     }
 
-    public static void startTimeout(CatalogRecord.Builder catalog, long wallMillis) {
-        catalog.clearReplayQueues().setReplayDeadlineMillis(wallMillis + TIMEOUT_MILLIS);
+    /** Returns whether the replay awaits a queue that has awaits_replay. */
+    public static boolean isAwaited(CatalogRecordOrBuilder catalog, boolean wasPausedInBackup) {
+        return !wasPausedInBackup || catalog.getAwaitsPausedQueues();
     }
 
     public static void endReplay(CatalogRecord.Builder catalog) {
-        catalog.clearReplayQueues().clearReplayDeadlineMillis().clearAwaitedQueueCount();
+        catalog.clearAwaitedQueueCount().clearAwaitsEndMarker();
     }
 
-    /** {@code queue} is the restored queue before the first update of `paused`. */
-    static void recordResume(CatalogRecord.Builder catalog, QueueDescriptor queue, long wallMillis) {
-        if (catalog.getReplayQueuesCount() > 0) startTimeout(catalog, wallMillis);
-        removeAwaitedQueue(catalog, queue);
-    }
-
-    /** {@code queue} is a restored queue whose `paused` was never updated. */
-    static void recordDeletion(CatalogRecord.Builder catalog, QueueDescriptor queue, long wallMillis) {
-        List<String> otherNames = catalog.getReplayQueuesList().stream()
-                .filter(name -> !name.equals(queue.getName()))
-                .toList();
-        if (otherNames.isEmpty()) recordResume(catalog, queue, wallMillis);
-        else removeAwaitedQueue(catalog.clearReplayQueues().addAllReplayQueues(otherNames), queue);
-    }
-
-    private static void removeAwaitedQueue(CatalogRecord.Builder catalog, QueueDescriptor queue) {
-        if (queue.getWasPausedInBackup() && !catalog.getAwaitsPausedQueues()) return;
-        if (catalog.getAwaitedQueueCount() <= 1) endReplay(catalog);
-        else catalog.setAwaitedQueueCount(catalog.getAwaitedQueueCount() - 1);
+    /** {@code queue} is a restored queue before its deletion, or before the first update of its `paused`. */
+    static void removeAwaitedQueue(CatalogRecord.Builder catalog, QueueDescriptor queue) {
+        if (catalog.getAwaitedQueueCount() > 0 && isAwaited(catalog, queue.getWasPausedInBackup()))
+            catalog.setAwaitedQueueCount(catalog.getAwaitedQueueCount() - 1);
     }
 }

@@ -8,9 +8,10 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.QueueDescriptor;
-import java.time.Instant;
+import io.fenceq.core.shard.catalog.ReplayRecords;
+import io.fenceq.core.shard.storage.RangeScanner;
+import io.fenceq.store.ReadResult;
 import java.util.List;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,13 +21,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplayMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(ReplayMonitor.class);
+    private static final long WARNING_INTERVAL_NANOS = 600 * Context.SECOND;
 
     private final Context context;
     private final ForeignShardReader reader;
     private final Runnable onReplayEnded;
     private boolean isReadPending;
     private boolean hasReplayEnded;
-    private boolean hasWarned;
+    private long nextWarningNanos = Long.MIN_VALUE;
+
+    /** The replay awaits no queue whose row in the catalog has a lower key. */
+    private byte[] scanStartKey = RowKeys.forTable(RowKeys.QUEUE_NAME);
 
     ReplayMonitor(Context context, ForeignShardReader reader, Runnable onReplayEnded) {
         this.context = context;
@@ -53,40 +58,46 @@ public final class ReplayMonitor {
             CatalogRecord catalog = value == null
                     ? CatalogRecord.getDefaultInstance()
                     : RowValues.parseValue(CatalogRecord.parser(), value);
-            if (catalog.getReplayQueuesCount() == 0) checkDeadline(catalog.getReplayDeadlineMillis());
-            else readQueues(catalog.getReplayQueuesList());
+            if (!ReplayRecords.mayBeRunning(catalog)) recordEnd();
+            else if (catalog.getAwaitsEndMarker())
+                recordWait("queue=" + ReplayRecords.END_MARKER_QUEUE + " is created");
+            else findAwaitedQueue(catalog, 1);
         });
     }
 
-    private void checkDeadline(long deadlineMillis) {
-        boolean hasEnded = context.getWallMillis() >= deadlineMillis;
-        if (!hasEnded && !hasWarned) {
-            hasWarned = true;
-            LOG.warn(
-                    "Scheduled tasks of queues created since the restore are deferred until `fenceq backup resume`, or until {}",
-                    Instant.ofEpochMilli(deadlineMillis));
-        }
-        finishRead(hasEnded);
-    }
-
-    /** CatalogRecord.replay_queues stays if a catalog owner of 0.4.0 resumes the queues, or if all are deleted. */
-    private void readQueues(List<String> names) {
-        List<byte[]> keys = names.stream()
-                .map(name -> RowKeys.forName(RowKeys.QUEUE_NAME, name).toByteArray())
-                .toList();
-        reader.readRows(CATALOG_SHARD, keys, result -> {
-            List<QueueDescriptor> queues = result.values().stream()
-                    .filter(Objects::nonNull)
-                    .map(value -> RowValues.parseValue(QueueDescriptor.parser(), value))
-                    .filter(queue -> !queue.getIsCreatedDuringReplay())
-                    .toList();
-            finishRead(queues.isEmpty() || !queues.stream().allMatch(ReplayMonitor::isPausedByRestore));
+    /** Only the queues' rows show what a catalog owner of 0.4.0 has resumed or deleted. */
+    private void findAwaitedQueue(CatalogRecord catalog, int maxRows) {
+        reader.scanRows(CATALOG_SHARD, scanStartKey, RowKeys.forTable(RowKeys.QUEUE_NAME + 1), maxRows, page -> {
+            for (ReadResult.Row row : page.rows()) {
+                QueueDescriptor queue = RowValues.parseValue(QueueDescriptor.parser(), row.value());
+                if (isPausedByRestore(queue) && ReplayRecords.isAwaited(catalog, queue.getWasPausedInBackup())) {
+                    scanStartKey = row.key();
+                    recordWait("`paused` is set on each restored queue, such as queue=" + queue.getName());
+                    return;
+                }
+            }
+            byte[] nextKey = RangeScanner.getNextPageKey(page);
+            if (nextKey == null) {
+                recordEnd();
+            } else {
+                scanStartKey = nextKey;
+                findAwaitedQueue(catalog, context.options.maxPageRows());
+            }
         });
     }
 
-    private void finishRead(boolean hasEnded) {
+    private void recordWait(String endCondition) {
         isReadPending = false;
-        hasReplayEnded = hasEnded;
-        if (hasEnded) onReplayEnded.run();
+        if (context.getNanos() < nextWarningNanos) return;
+        nextWarningNanos = context.getNanos() + WARNING_INTERVAL_NANOS;
+        LOG.warn(
+                "Scheduled tasks of queues created since the restore are deferred until `fenceq backup resume`, or until {}",
+                endCondition);
+    }
+
+    private void recordEnd() {
+        isReadPending = false;
+        hasReplayEnded = true;
+        onReplayEnded.run();
     }
 }

@@ -6,7 +6,6 @@ import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
-import io.fenceq.core.shard.lifecycle.ReplayMonitor;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class CatalogMerge {
             boolean isDeleted,
             boolean isDeleting,
             boolean isPaused,
-            boolean isPausedByRestore,
+            boolean awaitsReplay,
             boolean wasPausedInBackup,
             boolean isCreatedDuringReplay,
             String rateLimit,
@@ -94,6 +93,12 @@ public final class CatalogMerge {
         return storedGroupsByName;
     }
 
+    /** Returns whether a shard has a partition or tombstone of a queue {@code name} whose creation the catalog lacks. */
+    boolean isCreationLost(String name) {
+        QueueCopy queue = latestCopiesByName.get(name);
+        return queue != null && queue.queueId() > storedCatalog.getLastQueueId();
+    }
+
     /** The catalog has seen the creation of every queue up to its last ID. */
     private boolean isDeletedFromCatalog(QueueCopy queue) {
         return queue.queueId() <= storedCatalog.getLastQueueId()
@@ -110,7 +115,7 @@ public final class CatalogMerge {
                 queue.getStatus() == Status.DELETED,
                 queue.getStatus() == Status.DELETING,
                 queue.getSettings().getPaused(),
-                ReplayMonitor.isPausedByRestore(queue),
+                queue.getAwaitsReplay(),
                 queue.getWasPausedInBackup(),
                 queue.getIsCreatedDuringReplay(),
                 queue.getSettings().getRateLimit(),

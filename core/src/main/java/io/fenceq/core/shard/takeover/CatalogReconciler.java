@@ -43,8 +43,6 @@ final class CatalogReconciler {
     /** An epoch of a marker counts milliseconds, and queues are created less often than once per microsecond. */
     private static final long QUEUE_IDS_PER_EPOCH = 1000;
 
-    private static final int MAX_REPLAY_QUEUES = 16;
-
     /** Null is an absent row. */
     private interface RowUpdate<M> {
         @Nullable
@@ -236,22 +234,17 @@ final class CatalogReconciler {
         List<QueueCopy> queues = merge.listQueues().stream()
                 .filter(queue -> !queue.isCreatedDuringReplay())
                 .toList();
-        CatalogRecord.Builder catalog = stored.toBuilder().clearIsRestored().clearReplayQueues();
-        if (stored.getIsRestored())
-            catalog.setAwaitsPausedQueues(queues.stream().allMatch(QueueCopy::wasPausedInBackup));
-        catalog.setAwaitedQueueCount(queues.stream()
-                .filter(queue ->
-                        queue.isPausedByRestore() && (catalog.getAwaitsPausedQueues() || !queue.wasPausedInBackup()))
-                .count());
-        if (catalog.getAwaitedQueueCount() == 0) {
-            if (stored.getIsRestored() && queues.isEmpty())
-                ReplayRecords.startTimeout(catalog, shard.context.getWallMillis());
-            else if (stored.getAwaitedQueueCount() > 0) ReplayRecords.endReplay(catalog);
-        } else if (queues.stream().allMatch(QueueCopy::isPausedByRestore)) {
-            queues.stream().map(QueueCopy::name).limit(MAX_REPLAY_QUEUES).forEach(catalog::addReplayQueues);
-        } else if (stored.getIsRestored() || stored.getReplayQueuesCount() > 0) {
-            ReplayRecords.startTimeout(catalog, shard.context.getWallMillis());
+        CatalogRecord.Builder catalog = stored.toBuilder().clearIsRestored();
+        if (stored.getIsRestored()) {
+            catalog.setAwaitsPausedQueues(queues.stream().allMatch(QueueCopy::wasPausedInBackup))
+                    .setAwaitsEndMarker(queues.isEmpty());
+        } else if (!ReplayRecords.mayBeRunning(stored) || merge.isCreationLost(ReplayRecords.END_MARKER_QUEUE)) {
+            ReplayRecords.endReplay(catalog);
+            return catalog;
         }
+        catalog.setAwaitedQueueCount(queues.stream()
+                .filter(queue -> queue.awaitsReplay() && ReplayRecords.isAwaited(catalog, queue.wasPausedInBackup()))
+                .count());
         return catalog;
     }
 

@@ -56,7 +56,7 @@ public final class RestoredRows {
             case RowKeys.CATALOG ->
                 RowValues.parseValue(CatalogRecord.parser(), value).toBuilder()
                         .setIsRestored(true)
-                        .clearReplayDeadlineMillis()
+                        .clearAwaitsEndMarker()
                         .build()
                         .toByteArray();
             case RowKeys.QUEUE_NAME -> pauseQueue(value);

@@ -12,7 +12,6 @@ import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,7 +73,25 @@ class MonitoringTest {
         assertEquals(3, getBacklog().getTopQueues(0).getRecentFailureCount());
 
         broker.advanceMillis(301_000);
+        assertEquals(1, getBacklog().getTopQueues(0).getRecentFailureCount());
+        broker.advanceMillis(600_000);
         assertEquals(0, getBacklog().getTopQueues(0).getRecentFailureCount());
+    }
+
+    @Test
+    void reportsTheNextTaskInALongBackoffWhenTheFirstIsRetriedByAnOperator() {
+        broker.createQueue("charges", "retry_initial_millis: 3600000 retry_max_millis: 3600000");
+        broker.enqueueTasks("charges", "account-1", "first");
+        broker.failTask(broker.leaseTask("first"), "retry_delay_millis: 0");
+        broker.failTask(broker.leaseTask("first"), "");
+        broker.enqueueTasks("charges", "account-2", "second");
+        broker.failTask(broker.leaseTask("second"), "");
+        broker.advanceMillis(301_000);
+        assertEquals(2, getBacklog().getTopQueues(0).getRecentFailureCount());
+
+        broker.call("repair_task {queue: 'charges' task_key: 'first' action: RETRY}");
+        broker.advanceMillis(2_000);
+        assertEquals(1, getBacklog().getTopQueues(0).getRecentFailureCount());
     }
 
     @Test
@@ -83,9 +100,7 @@ class MonitoringTest {
         broker.enqueueTasks("charges", "account-1", "declined", "successor");
         broker.failTask(broker.leaseTask("declined"), "");
         broker.advanceMillis(900_000);
-        KnownIssue.expectFailure(
-                "but was: <0>",
-                () -> assertEquals(1, getBacklog().getTopQueues(0).getRecentFailureCount()));
+        assertEquals(1, getBacklog().getTopQueues(0).getRecentFailureCount());
 
         broker.call(
                 "repair_task {queue: 'charges' task_key: 'declined' action: CANCEL successors: RELEASE_SUCCESSORS}");

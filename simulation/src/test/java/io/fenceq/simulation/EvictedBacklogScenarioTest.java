@@ -72,6 +72,23 @@ class EvictedBacklogScenarioTest {
     }
 
     @Test
+    void reportsALongBackoffAcrossEvictionAndReload() {
+        scenario.enqueueTask("account", "failing");
+        Request.Builder failure = Request.newBuilder();
+        failure.getFailTaskBuilder()
+                .setReceipt(scenario.leaseTask().getReceipt())
+                .setRetryDelayMillis(3_600_000);
+        assertTrue(scenario.call(scenario.getOwner(), failure).hasFailTask());
+        scenario.scheduler.runFor(301 * SECOND);
+        evictPartitions();
+        assertEquals(1, findQueue(getClusterBacklog()).getRecentFailureCount());
+
+        scenario.enqueueTask("account", "successor");
+        scenario.scheduler.runFor(2 * SECOND);
+        assertEquals(1, findQueue(getClusterBacklog()).getRecentFailureCount());
+    }
+
+    @Test
     void marksTheBacklogAsPartialUntilTheStoreAnswers() {
         createEvictedBacklog();
         scenario.crashOwner();

@@ -92,7 +92,7 @@ public final class BacklogSum {
                 partition.getPartitionCount());
         tally.countedPartitionCount++;
         tally.isPaused = partition.isPaused();
-        tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getRecentFailureCount());
+        tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getReportedFailureCount());
         tally.addPartition(partition, oldestReadyMillis);
         total.addPartition(partition, tally.isPaused ? 0 : oldestReadyMillis);
         if (tally.isPaused) pausedReadyCount += partition.countTasks(TaskState.READY);
@@ -105,7 +105,7 @@ public final class BacklogSum {
         Tally tally = getTally(queue.name, queue.queueId, queue.firstShard, queue.partitionCount);
         if (tally.countedPartitionCount == 0) tally.isPaused = queue.isPaused();
         tally.countedPartitionCount += backlog.partitionCount;
-        tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getRecentFailureCount(nowNanos));
+        tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getReportedFailureCount(nowNanos));
         tally.addTasks(backlog::countTasks, backlog.continuedCount);
         tally.oldestReadyMillis = Math.max(tally.oldestReadyMillis, backlog.getOldestReadyMillis(nowNanos));
         if (!tally.isPaused) total.oldestReadyMillis = Math.max(total.oldestReadyMillis, tally.oldestReadyMillis);

@@ -318,6 +318,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     public void retryTask(Operation operation, TaskRow task, String reason, String actor) {
         if (!requireKey(operation, task)) return;
         task.record.failureCount = 0;
+        partitions.getPartition(task).removeBackoff(task.record.taskId);
         events.addEvent(
                 task, TaskEvents.createEvent(TaskEvent.Type.RETRIED, reason).setActor(actor));
         makeRunnable(task, 0);
@@ -476,7 +477,9 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     private void applyRetryPolicy(TaskRow task, boolean isFinal, long retryDelayMillis) {
         if (!isFinal) {
-            partitions.getPartition(task).recordRetriedFailure(task.record.failureCount);
+            partitions
+                    .getPartition(task)
+                    .recordRetriedFailure(task.record.taskId, task.record.failureCount, retryDelayMillis);
             makeRunnable(task, toRetryDeadline(task, retryDelayMillis));
         } else if (getSettings(task).getDeadLetter()) {
             events.addEvent(task, TaskEvent.Type.DEAD_LETTERED, "");
@@ -553,6 +556,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             case READY -> task.isInIndexWindow = partition.readyTasks.addTask(task.getPointer());
             case DELAYED, SCHEDULED -> task.isInIndexWindow = deadlines.addDelayedTask(task);
             case LEASED -> deadlines.addLease(task);
+            case COMPLETED, CANCELLED, BLOCKED, DEAD_LETTERED -> partition.removeBackoff(task.record.taskId);
             default -> {}
         }
         partition.counters.recordBodySize(task.record.bodyBytes);

@@ -36,6 +36,7 @@ public final class EvictedQueue {
 
     private boolean isPaused;
     private @Nullable RecentFailures recentFailures;
+    private LongBackoffs longBackoffs = LongBackoffs.EMPTY;
 
     EvictedQueue(EvictedQueues queues, QueueDescriptor descriptor) {
         this.queues = queues;
@@ -66,8 +67,12 @@ public final class EvictedQueue {
         return isPaused;
     }
 
-    /** See {@link QueuePartition#getRecentFailureCount}. */
-    public int getRecentFailureCount(long nowNanos) {
+    /** See {@link QueuePartition#getReportedFailureCount}. */
+    public int getReportedFailureCount(long nowNanos) {
+        return Math.max(getRecentFailureCount(nowNanos), longBackoffs.getMaxFailureCount(nowNanos));
+    }
+
+    private int getRecentFailureCount(long nowNanos) {
         return RecentFailures.getMaxFailureCount(recentFailures, nowNanos);
     }
 
@@ -77,8 +82,10 @@ public final class EvictedQueue {
 
     void addToBacklog(QueuePartition partition) {
         isPaused = partition.isPaused();
-        if (partition.getRecentFailureCount() >= getRecentFailureCount(partition.partitions.storage.context.getNanos()))
+        long nowNanos = partition.partitions.storage.context.getNanos();
+        if (partition.getRecentFailureCount() >= getRecentFailureCount(nowNanos))
             recentFailures = partition.recentFailures;
+        longBackoffs = longBackoffs.mergeEntries(partition.longBackoffs, nowNanos);
         setFlag(Flag.UNCOUNTED, partition.getShardId(), true);
         recordMeasurement(partition.getShardId(), encodeCounts(partition), partition.readyTasks.getFirstReadyNanos());
     }
@@ -102,6 +109,7 @@ public final class EvictedQueue {
         queues.backlogReader.invalidateRead(shardId, this);
         if (!hasFlag(Flag.UNCOUNTED, shardId)) backlog = backlog.withPartition(encodeCounts(partition), -1);
         if (shardId == oldestShardId) partition.readyTasks.restoreFirstReadyNanos(backlog.firstReadyNanos);
+        partition.longBackoffs = longBackoffs.selectShard(shardId);
         removePartition(shardId);
         if (isEmpty()) partition.recentFailures = recentFailures;
     }
@@ -118,6 +126,7 @@ public final class EvictedQueue {
 
     private void removePartition(int shardId) {
         for (Flag flag : Flag.values()) setFlag(flag, shardId, false);
+        longBackoffs = longBackoffs.withoutShard(shardId);
         if (shardId == oldestShardId) {
             oldestShardId = -1;
             backlog = backlog.withFirstReadyNanos(ReadyTasks.NO_READY_TASK);

@@ -61,6 +61,8 @@ public final class QueuePartition extends Row {
     @Nullable
     RecentFailures recentFailures;
 
+    LongBackoffs longBackoffs = LongBackoffs.EMPTY;
+
     /** Creates an absent partition. */
     QueuePartition(Partitions partitions, long queueId) {
         super(partitions.storage, ByteString.EMPTY);
@@ -106,9 +108,21 @@ public final class QueuePartition extends Row {
         return RecentFailures.getMaxFailureCount(recentFailures, storage.context.getNanos());
     }
 
-    public void recordRetriedFailure(int failureCount) {
+    /** Like {@link #getRecentFailureCount}, but a task also counts throughout a long backoff. */
+    public int getReportedFailureCount() {
+        return Math.max(getRecentFailureCount(), longBackoffs.getMaxFailureCount(storage.context.getNanos()));
+    }
+
+    public void recordRetriedFailure(long taskId, int failureCount, long backoffMillis) {
+        long nowNanos = storage.context.getNanos();
         if (recentFailures == null) recentFailures = new RecentFailures();
-        recentFailures.recordFailure(failureCount, storage.context.getNanos());
+        recentFailures.recordFailure(failureCount, nowNanos);
+        longBackoffs = longBackoffs.withFailure(getShardId(), taskId, failureCount, backoffMillis, nowNanos);
+    }
+
+    /** The task is no longer retried in this partition, or its failure count was reset. */
+    public void removeBackoff(long taskId) {
+        longBackoffs = longBackoffs.withoutTask(taskId);
     }
 
     public boolean hasDiscardedTaskKeys() {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The highest failure count among the tasks of one partition that recently failed and were to be retried. */
 final class RecentFailures {
     /** Several times the default limit on the backoff, so that a task that keeps failing is reported without gaps. */
-    private static final long FAILURE_REPORT_PERIOD_NANOS = 300 * SECOND;
+    static final long FAILURE_REPORT_PERIOD_NANOS = 300 * SECOND;
 
     private int maxFailureCount;
     private long expiryNanos;

@@ -123,7 +123,8 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A handle expired with a visibility timeout of 0](handle-refused-after-zero-visibility.md)
 - [A handler's close() blocked a concurrent close()](close-in-handler.md)
 - [A label bypassed the scope check of a redrive policy](redrive-label-bypasses-scope.md)
-- [A large commit on slow links was resent without end (partly fixed)](large-commit-resent-forever.md)
+- [A large commit on slow links was resent without end](large-commit-resent-forever.md)
+- [A large entry on slow links caused endless elections](elections-on-slow-links.md)
 - [A large frame between nodes counted as silence](slow-link-between-nodes.md)
 - [A late copy of an enqueue created a second task](late-enqueue-copy.md)
 - [A late extension hid a released message](late-extension-undoes-release.md)

@@ -1,4 +1,4 @@
-# A large commit on slow links was resent without end (partly fixed)
+# A large commit on slow links was resent without end
 
 **Found by** an independent tester (a model). With 1 MB/s between the replicas, one batch of 4 MB stopped its store group: the links carried ten copies in 40 s, and every later enqueue was refused.
 
@@ -9,7 +9,6 @@ That applies to 1 MiB in one shard, and to all shards once 256 KiB of requests h
 
 **Cost.** Such a resend takes one more round trip. No format or protocol change: every store treats a lower sequence as an idempotent success.
 
-**Open.** The case on real processes passed only 1 of 4 runs. In the failed run that was examined, the leader changed every 1 to 2 s, and the broker sent about 13 copies in 16 s.
-The store's client repeats its pending requests at each new leader. Presumably Raft's heartbeats wait behind the large entry. No test shows this part.
+With this fix alone, the case on real processes passed only 1 of 4 runs, because [the entry also caused elections](elections-on-slow-links.md).
 
 **Test.** `UncertainWriteScenarioTest.resumesAfterCommitsThatOutlastTheStoreTimeout`.

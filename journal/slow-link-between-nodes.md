@@ -9,7 +9,7 @@ closed its link to an owner after 2 s, a replica its link to a peer after 3 s, a
 A sender's ping waits behind its own large frame, so the receiver also sends a sign of life once a second while such a frame arrives.
 The socket's progress cannot replace that, because its buffer hides megabytes.
 
-**Cost.** A peer that keeps sending slowly keeps its link. A replica of 0.4.0 takes that sign of life for an error, and closes its link after 2 s instead of 3 s.
+**Cost.** A peer that keeps sending slowly keeps its link. Replicas need [more frequent signs of life](elections-on-slow-links.md).
 A request still ends after 5 s, so a task that needs longer from its gateway to its owner gets `OUTCOME_UNKNOWN` (an expected failure in `OwnerLinkTest`).
 An attempt postponed the gateway's timeout while bytes arrive, and gave the owner 60 s more. It passed that test, and was discarded by argument, not because a test failed:
 an owner cannot tell a slow copy from a late one, the shortest retention of 10 s leaves no more than 5 s for this link, and the manual promises that a request is decided within 5 s or never.

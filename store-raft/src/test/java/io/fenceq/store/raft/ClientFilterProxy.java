@@ -9,14 +9,17 @@ import java.net.Socket;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
-/** Forwards the loopback connections of one store node. It can drop its clients' traffic, but never its peers'. */
-final class ClientFilterProxy implements AutoCloseable {
+/** Forwards the loopback connections of one store node. It can slow all traffic, and drop that of its clients. */
+public final class ClientFilterProxy implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final ServerSocket listener;
     private volatile boolean isDroppingClients;
+    private volatile int bytesPerSecond = Integer.MAX_VALUE;
 
-    ClientFilterProxy(String address, String nodeAddress) throws IOException {
+    public ClientFilterProxy(String address, String nodeAddress) throws IOException {
         listener = new ServerSocket(Addresses.parseAddress(address).getPort(), 50, InetAddress.getLoopbackAddress());
         startTask(() -> {
             while (true) {
@@ -29,6 +32,11 @@ final class ClientFilterProxy implements AutoCloseable {
 
     void setDroppingClients(boolean isDroppingClients) {
         this.isDroppingClients = isDroppingClients;
+    }
+
+    /** Limits each direction of each connection. */
+    public void setBytesPerSecond(int bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     /** The connections end when the node stops. */
@@ -63,9 +71,19 @@ final class ClientFilterProxy implements AutoCloseable {
             boolean hasLostBytes = false;
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
                 hasLostBytes |= isClient && isDroppingClients;
-                if (!hasLostBytes) target.getOutputStream().write(buffer, 0, length);
+                if (!hasLostBytes) writeAtLimitedRate(target, buffer, length);
             }
             return null;
+        }
+    }
+
+    private void writeAtLimitedRate(Socket target, byte[] buffer, int length) throws IOException {
+        for (int offset = 0; offset < length; ) {
+            int rate = bytesPerSecond;
+            int chunkBytes = Math.min(length - offset, rate / 100);
+            target.getOutputStream().write(buffer, offset, chunkBytes);
+            if (rate < Integer.MAX_VALUE) LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(chunkBytes) / rate);
+            offset += chunkBytes;
         }
     }
 }

@@ -74,6 +74,10 @@ public final class ElectionPolicy {
         unresolvedElectionCount = 0;
     }
 
+    public synchronized boolean isExpectedLeader(String name) {
+        return expectedLeader.equals(name);
+    }
+
     /** Records that {@code name}, which can be this node, asks for real votes. */
     public synchronized void recordCandidate(String name, long term) {
         expectedLeader = name;

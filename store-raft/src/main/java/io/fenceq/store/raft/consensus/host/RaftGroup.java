@@ -114,7 +114,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         this.batcher = new ProposalBatcher<>(context, leadership, this::appendEntry);
 
         this.files = new ReplicaFiles(context, stateMachine);
-        this.network = new PeerNetwork(context, files::getDurableProgress, this::handleRequest, this::handleDisconnect);
+        this.network = new PeerNetwork(context, files::getDurableProgress, this::handleRequest, new PeerLiveness());
         String address = requireNonNull(context.options().peers().get(context.getNodeName()));
         this.io = new EventLoopIo(context, network);
         this.generations = GenerationFile.loadGenerations(context, io, this::exchangeStatuses);
@@ -192,6 +192,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return context.identity()
                 .createStatus()
                 .setZone(context.options().zone())
+                .setAcceptsKeepAlives(true)
                 .putAllMemberAddresses(getMemberAddresses())
                 .setGroup(createStatus()
                         .setWitnessedProgress(requester.getEarlierProgress())
@@ -293,9 +294,24 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         }
     }
 
-    private void handleDisconnect(String peerName) {
-        Running current = running;
-        if (current != null) current.node().handleDisconnect(peerName);
+    private final class PeerLiveness implements PeerNetwork.LivenessListener {
+        @Override
+        public void onDisconnect(String peerName) {
+            Running current = running;
+            if (current != null) current.node().handleDisconnect(peerName);
+        }
+
+        @Override
+        public void onRequestBytes(String peerName) {
+            Running current = running;
+            if (current != null) current.node().recordRequestBytes(peerName);
+        }
+
+        @Override
+        public void onKeepAlive(String peerName) {
+            Running current = running;
+            if (current != null) current.node().recordFollowerActivity(peerName);
+        }
     }
 
     private static void respondWhenDone(CompletableFuture<? extends Message> response, Consumer<Message> responder) {

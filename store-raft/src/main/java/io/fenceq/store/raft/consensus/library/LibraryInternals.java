@@ -2,9 +2,14 @@ package io.fenceq.store.raft.consensus.library;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.util.ThreadId;
+import com.alipay.sofa.jraft.util.Utils;
 import com.lmax.disruptor.EventHandler;
 import com.lmax.disruptor.RingBuffer;
 import com.lmax.disruptor.WaitStrategy;
@@ -20,7 +25,7 @@ import java.util.Properties;
 import java.util.function.Predicate;
 
 /**
- * Every use of the Raft library's private members. They speed up elections and each entry; journal/raft-library.md
+ * Every use of the Raft library's private members. They time elections and speed up each entry; journal/raft-library.md
  * has the gains. A release can change their meaning without renaming them, so this class refuses all but one.
  */
 public final class LibraryInternals {
@@ -40,6 +45,9 @@ public final class LibraryInternals {
             openMember(() -> NodeImpl.class.getDeclaredMethod("executeApplyingTasks", List.class));
     private static final Method HANDLE_ELECTION_TIMEOUT =
             openMember(() -> NodeImpl.class.getDeclaredMethod("handleElectionTimeout"));
+    private static final Field LAST_LEADER_TIMESTAMP = findField(NodeImpl.class, "lastLeaderTimestamp");
+    private static final Field REPLICATOR_GROUP = findField(NodeImpl.class, "replicatorGroup");
+    private static final Field LAST_RPC_SEND_TIMESTAMP = findField(Replicator.class, "lastRpcSendTimestamp");
 
     /**
      * The library's names for one of a node's queues.
@@ -99,6 +107,25 @@ public final class LibraryInternals {
     /** Does now what the election timer does at its next expiry. It can wait for the disk. */
     static void checkElectionTimeout(NodeImpl node) {
         runAccess(() -> HANDLE_ELECTION_TIMEOUT.invoke(node));
+    }
+
+    /** Restarts a follower's election timeout. The field is volatile. */
+    static void recordLeaderActivity(NodeImpl node) {
+        setToCurrentTime(LAST_LEADER_TIMESTAMP, node);
+    }
+
+    /** Makes a leader count {@code follower} as alive. This invalidates the library's lease reads, which the store does not use. */
+    static void recordFollowerActivity(NodeImpl node, PeerId follower) {
+        ThreadId replicator =
+                runAccess(() -> (ReplicatorGroup) REPLICATOR_GROUP.get(node)).getReplicator(follower);
+        if (replicator != null) setToCurrentTime(LAST_RPC_SEND_TIMESTAMP, replicator.getData());
+    }
+
+    private static void setToCurrentTime(Field timestamp, Object owner) {
+        runAccess(() -> {
+            timestamp.setLong(owner, Utils.monotonicMs());
+            return owner;
+        });
     }
 
     /** Call it while {@code node} initializes: after it has created the queue, and before it uses it. */

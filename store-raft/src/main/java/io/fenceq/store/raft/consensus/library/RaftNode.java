@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -121,6 +122,20 @@ public final class RaftNode implements MemberChanges.Leader {
         electionPolicy.recordRequest(peerName, Ticks.getMonotonicMillis());
     }
 
+    /**
+     * Counts a part of the leader's request as a heartbeat. The leader must also answer this replica, because socket buffers
+     * still deliver megabytes after its process has stopped.
+     */
+    public void recordRequestBytes(String peerName) {
+        if (electionPolicy.isExpectedLeader(peerName) && isPeerAlive(peerName))
+            LibraryInternals.recordLeaderActivity(node);
+    }
+
+    /** Postpones a leader's step-down. The library alone counts from the time at which an answered request was sent. */
+    public void recordFollowerActivity(String peerName) {
+        LibraryInternals.recordFollowerActivity(node, NodeNames.toPeerId(peerName));
+    }
+
     /** Starts an election if {@code peerName} was the leader. If no worker is free, the election timer does. */
     public void handleDisconnect(String peerName) {
         if (electionPolicy.recordDisconnect(peerName))
@@ -148,6 +163,7 @@ public final class RaftNode implements MemberChanges.Leader {
                 recordSentEntries(append);
                 network.sendRequest(peerName, request, response -> {
                     window.recordResponse(peerName, byteCount);
+                    if (response instanceof AppendEntriesResponse) recordFollowerActivity(peerName);
                     callback.accept(response);
                 });
             });

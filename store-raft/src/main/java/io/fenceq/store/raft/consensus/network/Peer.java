@@ -43,6 +43,8 @@ public final class Peer implements ConnectionListener {
     private long nextRequestId;
     private int reconnectDelayTicks;
     private volatile int silentTicks;
+    private boolean acceptsKeepAlives;
+    private boolean hasKeepAlivePermit;
 
     private final PeerProgress progress = new PeerProgress();
 
@@ -75,6 +77,17 @@ public final class Peer implements ConnectionListener {
         this.zone = zone;
     }
 
+    void setAcceptsKeepAlives(boolean acceptsKeepAlives) {
+        this.acceptsKeepAlives = acceptsKeepAlives;
+    }
+
+    /** Returns true at most once per tick, and only if the peer accepts keep-alives. */
+    boolean acquireKeepAlivePermit() {
+        boolean isAcquired = hasKeepAlivePermit && acceptsKeepAlives;
+        hasKeepAlivePermit = false;
+        return isAcquired;
+    }
+
     /** Returns false once the connection has closed, or no answer has come for an election timeout. May be called on any thread. */
     public boolean isAlive() {
         return isConnected && silentTicks < MAX_ALIVE_SILENT_TICKS;
@@ -103,6 +116,7 @@ public final class Peer implements ConnectionListener {
     }
 
     public void maintainConnection() {
+        hasKeepAlivePermit = true;
         if (reconnectDelayTicks > 0) {
             reconnectDelayTicks--;
         } else if (connection == null) {
@@ -151,8 +165,8 @@ public final class Peer implements ConnectionListener {
         Envelope response = network.decodeFrame(frame);
         silentTicks = 0;
         recordProgress(response);
-        if (response.requestId() == KEEP_ALIVE_REQUEST_ID) return;
-        requireNonNull(callbacksByRequestId.remove(response.requestId())).accept(response.message());
+        if (response.requestId() == KEEP_ALIVE_REQUEST_ID) network.handleKeepAlive(name);
+        else requireNonNull(callbacksByRequestId.remove(response.requestId())).accept(response.message());
     }
 
     @Override
@@ -162,6 +176,7 @@ public final class Peer implements ConnectionListener {
         }
         connection = null;
         isConnected = false;
+        acceptsKeepAlives = false; // The peer can restart with another release.
         closeReason = reason;
         callbacksByRequestId.values().forEach(callback -> network.failRequest(name, callback));
         callbacksByRequestId.clear();

@@ -40,25 +40,36 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         void handleRequest(Peer sender, Message request, Consumer<Message> responder);
     }
 
+    /** Receives the signs of a peer's life or failure that are neither requests nor responses. */
+    public interface LivenessListener {
+        /** The peer's connection to this replica has closed. */
+        void onDisconnect(String peerName);
+
+        /** A part of a request of the peer has arrived. */
+        default void onRequestBytes(String peerName) {}
+
+        /** The peer has received a part of a request of this replica. */
+        default void onKeepAlive(String peerName) {}
+    }
+
     private final GroupContext context;
     private final Supplier<Position> progressSupplier;
     private final RequestHandler handler;
-    private final Consumer<String> onDisconnect;
+    private final LivenessListener listener;
     private final long incarnation = new SecureRandom().nextLong();
     private final Map<String, Peer> peersByName = new ConcurrentHashMap<>();
     private final Map<String, Connection> inboundConnectionsByName = new HashMap<>();
     private boolean isClosed;
 
-    /** {@code onDisconnect} receives the name of a peer whose connection to this replica has closed. */
     public PeerNetwork(
             GroupContext context,
             Supplier<Position> progressSupplier,
             RequestHandler handler,
-            Consumer<String> onDisconnect) {
+            LivenessListener listener) {
         this.context = context;
         this.progressSupplier = progressSupplier;
         this.handler = handler;
-        this.onDisconnect = onDisconnect;
+        this.listener = listener;
         context.identity().getLearnedAddresses().forEach(this::recordAddress);
         context.options().peers().forEach((name, address) -> peersByName.put(name, new Peer(this, name, address)));
         peersByName.remove(context.getNodeName());
@@ -148,12 +159,19 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         return envelope;
     }
 
-    /** A peer of release 0.4.0 closes the connection at this reply, so it is sent only shortly before that peer's timeout. */
+    /** The sender's heartbeats wait behind the incomplete frame, so its bytes and the keep-alives replace them. */
     @Override
-    public void onSlowFrame(Connection connection, long elapsedSeconds) {
-        if (elapsedSeconds > 1)
+    public void onBytesReceived(Connection connection) {
+        Peer sender = findPeer(connection.getPeer().nodeName());
+        if (sender == null || isClosed) return;
+        listener.onRequestBytes(sender.getName());
+        if (sender.acquireKeepAlivePermit())
             connection.send(
                     encodeFrame(Peer.KEEP_ALIVE_REQUEST_ID, ErrorResponses.createError("A frame is still arriving")));
+    }
+
+    void handleKeepAlive(String peerName) {
+        listener.onKeepAlive(peerName);
     }
 
     @Override
@@ -223,7 +241,9 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
 
     @Override
     public void recordStatus(String peerName, StatusResponse status) {
-        requireNonNull(findPeer(peerName)).setZone(status.getZone());
+        Peer peer = requireNonNull(findPeer(peerName));
+        peer.setZone(status.getZone());
+        peer.setAcceptsKeepAlives(status.getAcceptsKeepAlives());
         status.getMemberAddressesMap().forEach((name, address) -> {
             if (findPeer(name) == null) recordAddress(name, address);
         });
@@ -243,7 +263,7 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
     @Override
     public void onClose(Connection connection, String reason) {
         if (inboundConnectionsByName.values().remove(connection) && !isClosed)
-            onDisconnect.accept(connection.getPeer().nodeName());
+            listener.onDisconnect(connection.getPeer().nodeName());
     }
 
     public void close() {

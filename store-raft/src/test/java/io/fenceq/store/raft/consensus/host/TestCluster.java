@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fenceq.store.raft.ClientFilterProxy;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
@@ -55,6 +56,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, TestReplica> replicasByName = new ConcurrentHashMap<>();
     private final Map<Integer, Long> confirmedValueByPosition = new ConcurrentHashMap<>();
     private final AtomicLong nextValue = new AtomicLong();
+    private final List<ClientFilterProxy> proxies = new ArrayList<>();
 
     TestCluster(Path directory, int groupCount) {
         this(directory, groupCount, NAMES);
@@ -93,6 +95,24 @@ final class TestCluster implements AutoCloseable {
     /** From now on {@code name} starts with only itself and {@code peerNames} in its options. */
     void limitPeers(String name, List<String> peerNames) {
         peersByName.put(name, Maps.filterKeys(addressByName, peer -> peer.equals(name) || peerNames.contains(peer)));
+    }
+
+    /** Replicas that start from now on reach each other through proxies. */
+    void startProxies() throws IOException {
+        Map<String, String> proxyAddressByName = new TreeMap<>();
+        for (String name : addressByName.keySet()) {
+            proxyAddressByName.put(name, LoopbackPorts.reserveAddress());
+            proxies.add(new ClientFilterProxy(proxyAddressByName.get(name), addressByName.get(name)));
+        }
+        addressByName.forEach((name, address) -> {
+            peersByName.put(name, new TreeMap<>(proxyAddressByName));
+            peersByName.get(name).put(name, address);
+        });
+    }
+
+    /** Requires {@link #startProxies}. */
+    void setBytesPerSecond(int bytesPerSecond) {
+        proxies.forEach(proxy -> proxy.setBytesPerSecond(bytesPerSecond));
     }
 
     Path getDataDirectory(String name) {
@@ -288,5 +308,10 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         List.copyOf(replicasByName.keySet()).forEach(this::crashReplica);
+        try {
+            for (ClientFilterProxy proxy : proxies) proxy.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

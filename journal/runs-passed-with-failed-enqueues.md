@@ -11,5 +11,4 @@ more than 30 s plus a lease, without the seconds of a fault. Judging only long i
 
 **Test.** `RunResultTest` plants each defect in a run that otherwise passes.
 
-An independent tester (a model) of this fix paused one of two replica sets for 48 s, and `bench` passed, because the verdict reads the cluster's totals. That is open;
-`RunResultTest.failsIfHalfOfTheShardsStall` is its expected failure.
+An independent tester (a model) of this fix paused one of two replica sets for 48 s, and `bench` passed, because the verdict reads the cluster's totals. That is [fixed too](stall-of-some-shards-passed.md).

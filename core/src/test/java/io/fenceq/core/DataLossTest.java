@@ -14,6 +14,7 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -320,6 +321,20 @@ class DataLossTest {
         broker.restoreShards(snapshot, CATALOG);
 
         assertEquals(Map.of("team", "billing"), getLabels("refunds"));
+    }
+
+    @Test
+    void keepsTheLabelsOfAQueueWhoseCreationByAnEarlierReleaseTheCatalogLost() {
+        broker.createQueue("charges", "");
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        createLabeledQueue();
+        // Release 0.4.0 writes no copy of the labels. An empty row has the same effect.
+        broker.restartWithWrites(
+                broker.convertSnapshot((key, value) -> key[0] == RowKeys.LABELS ? new byte[0] : value));
+        broker.advanceMillis(60_000);
+        broker.restoreShards(snapshot, CATALOG);
+
+        KnownIssue.expectFailure("but was: <{}>", () -> assertEquals(Map.of("team", "billing"), getLabels("refunds")));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.format.RowKeys;
@@ -59,6 +60,38 @@ class HandOutConfirmationTest {
     @Test
     void recordsRedrivePolicyOfEarlierReleaseWhenQueueIsRead() {
         broker.call("update_queue {queue: 'q' labels {key: 'sqs:attribute:RedrivePolicy' value: '{}'}}");
+        restartWithDescriptorOfEarlierRelease();
+
+        broker.call("get_queue {queue: 'q'}");
+        broker.restart();
+
+        broker.enqueueTasks("q", "b", "payout");
+        assertTrue(broker.leaseTask("payout").getUnconfirmed());
+    }
+
+    @Test
+    void countsLostNativeHandOutAsUnconfirmedInAnUnreadQueueOfEarlierRelease() {
+        broker.call("update_queue {queue: 'q' labels {key: 'sqs:attribute:RedrivePolicy' value: '{}'}}");
+        broker.enqueueTasks("q", "b", "payout");
+        restartWithDescriptorOfEarlierRelease();
+
+        assertTrue(broker.leaseTask("payout").getUnconfirmed());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, ''", "false, requires_confirmation: false"})
+    void requiresNoConfirmationIfAQueueOfEarlierReleaseIsKnownToLackAPolicy(boolean isQueueRead, String fields) {
+        broker.enqueueTasks("q", "b", "payout");
+        restartWithDescriptorOfEarlierRelease();
+        if (isQueueRead) broker.call("get_queue {queue: 'q'}");
+
+        assertFalse(broker.call("lease_tasks {queues: 'q' " + fields + "}")
+                .getLeaseTasks()
+                .getTasks(0)
+                .getUnconfirmed());
+    }
+
+    private void restartWithDescriptorOfEarlierRelease() {
         byte[] descriptorKey = RowKeys.forPartition(task.getQueueId(), RowKeys.DESCRIPTOR_SUFFIX);
         broker.restartWithWrites(broker.convertSnapshot((key, value) -> Arrays.equals(key, descriptorKey)
                 ? RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder()
@@ -66,12 +99,6 @@ class HandOutConfirmationTest {
                         .build()
                         .toByteArray()
                 : value));
-
-        broker.call("get_queue {queue: 'q'}");
-        broker.restart();
-
-        broker.enqueueTasks("q", "b", "payout");
-        assertTrue(broker.leaseTask("payout").getUnconfirmed());
     }
 
     @Test

@@ -13,13 +13,17 @@ public final class Labels {
 
     private Labels() {}
 
+    /** {@code queue} may already be a copy without labels. */
     public static QueueDescriptor removeLabels(QueueDescriptor queue) {
-        return queue.getLabelsCount() == 0
-                ? queue
-                : queue.toBuilder()
-                        .clearLabels()
-                        .setHasRedrivePolicy(queue.containsLabels(REDRIVE_POLICY_LABEL))
-                        .build();
+        return queue.getLabelsCount() == 0 ? queue : createPartitionCopy(queue);
+    }
+
+    /** {@code queue} is the catalog's descriptor, which has all labels. */
+    public static QueueDescriptor createPartitionCopy(QueueDescriptor queue) {
+        return queue.toBuilder()
+                .clearLabels()
+                .setHasRedrivePolicy(queue.containsLabels(REDRIVE_POLICY_LABEL))
+                .build();
     }
 
     /** Returns the detail of an error, or null if {@code labels} are within the limits. */

@@ -250,7 +250,7 @@ public final class QueueDirectory {
             Call call, QueueDescriptor queue, SyncPurpose purpose, Consumer<List<PartitionStatus>> onPartitions) {
         QueueRoute route = toRoute(queue);
         var sync = SyncPartition.newBuilder()
-                .setQueue(Labels.removeLabels(queue))
+                .setQueue(Labels.createPartitionCopy(queue))
                 .setAdvanceAckWatermark(purpose == SyncPurpose.WATERMARKS)
                 .build();
         Map<Integer, StoreGroupSync> syncsByStoreGroup = new HashMap<>();

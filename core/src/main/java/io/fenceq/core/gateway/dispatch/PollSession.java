@@ -49,7 +49,7 @@ final class PollSession extends Session {
     private final String workerId;
     private final long leaseMillis;
     private final boolean mayWait;
-    private final boolean requiresConfirmation;
+    private final @Nullable Boolean requiresConfirmation;
     private final Consumer<PollSession> onFinished;
     private final Timers.Timer timer;
     private final List<LeasedTask> tasks = new ArrayList<>();
@@ -81,7 +81,7 @@ final class PollSession extends Session {
         workerId = request.getWorkerId();
         leaseMillis = request.getLeaseMillis();
         mayWait = request.getWaitMillis() > 0;
-        requiresConfirmation = request.getRequiresConfirmation();
+        requiresConfirmation = request.hasRequiresConfirmation() ? request.getRequiresConfirmation() : null;
         this.onFinished = onFinished;
         timer = polls.pools.context.timers.create(this::checkFinished);
         waitDeadlineNanos = getNanos() + request.getWaitMillis() * MILLISECOND;
@@ -177,12 +177,12 @@ final class PollSession extends Session {
     @Override
     Pull.Builder preparePull(int requestedCredits) {
         pool.addCredits(this, -freeCredits);
-        return Pull.newBuilder()
+        Pull.Builder pull = Pull.newBuilder()
                 .setCredits(remainingTasks)
                 .setMaxBytes(remainingBytes)
                 .setWorkerId(workerId)
-                .setRequiresConfirmation(requiresConfirmation)
                 .setLeaseMillis(leaseMillis);
+        return requiresConfirmation == null ? pull : pull.setRequiresConfirmation(requiresConfirmation);
     }
 
     @Override

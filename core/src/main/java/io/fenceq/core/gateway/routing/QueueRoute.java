@@ -34,7 +34,7 @@ public record QueueRoute(
     private static LazyQueue createLazyQueue(QueueDescriptor queue, long readMillis) {
         return LazyQueue.newBuilder()
                 .setQueueId(queue.getQueueId())
-                .setEncodedQueue(Labels.removeLabels(queue).toByteString())
+                .setEncodedQueue(Labels.createPartitionCopy(queue).toByteString())
                 .setReadEpoch(LeaseRecord.deriveEpochFromClock(readMillis))
                 .build();
     }

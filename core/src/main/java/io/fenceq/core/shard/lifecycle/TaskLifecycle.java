@@ -11,6 +11,7 @@ import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.Pull;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord.Outcome;
@@ -129,8 +130,10 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.outcome = Outcome.OPEN;
         task.record.leaseSecret = storage.context.random.nextLong();
         task.record.sessionId = pull.getSessionId();
-        task.record.isUnconfirmed = pull.getRequiresConfirmation()
-                || partitions.getPartition(task).getDescriptor().getHasRedrivePolicy();
+        QueueDescriptor queue = partitions.getPartition(task).getDescriptor();
+        boolean mayHaveRedrivePolicy =
+                queue.hasHasRedrivePolicy() ? queue.getHasRedrivePolicy() : !pull.hasRequiresConfirmation();
+        task.record.isUnconfirmed = pull.getRequiresConfirmation() || mayHaveRedrivePolicy;
         if (task.record.isUnconfirmed) task.record.unconfirmedAttemptCount++;
         task.record.leaseMillis = leaseMillis;
         events.addEvent(

@@ -229,8 +229,11 @@ public final class QueuePartition extends Row {
     /** Release 0.4.0 wrote descriptors without has_redrive_policy. */
     public void recordRedrivePolicy(QueueDescriptor queue) {
         if (queue.getVersion() != storedVersion || queue.getVersion() != descriptor.getVersion()) return;
-        if (!queue.getHasRedrivePolicy() || descriptor.getHasRedrivePolicy()) return;
-        descriptor = descriptor.toBuilder().setHasRedrivePolicy(true).build();
+        if (!queue.hasHasRedrivePolicy()) return;
+        if (descriptor.hasHasRedrivePolicy() && descriptor.getHasRedrivePolicy() == queue.getHasRedrivePolicy()) return;
+        descriptor = descriptor.toBuilder()
+                .setHasRedrivePolicy(queue.getHasRedrivePolicy())
+                .build();
         isDescriptorDirty = true;
         markChanged();
     }

@@ -142,7 +142,8 @@ final class CatalogReconciler {
                         && stored.getVersion() > labelCopy.getVersion()
                 ? stored
                 : labelCopy;
-        QueueDescriptor.Builder queue = latest.toBuilder().putAllLabels(labelSource.getLabelsMap());
+        QueueDescriptor.Builder queue =
+                latest.toBuilder().clearHasRedrivePolicy().putAllLabels(labelSource.getLabelsMap());
         if (latest.getStatus() == QueueDescriptor.Status.DELETING)
             queue.setStatus(QueueDescriptor.Status.ACTIVE).setVersion(latest.getVersion() + 1);
         return queue.build();

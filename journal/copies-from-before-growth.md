@@ -9,6 +9,9 @@ Found by an independent tester (a model). The first three nodes were restored fr
 **Cost.** A start from copies needs `store recover` while the nodes know a stopped former replica.
 
 **What remains, and why.** If the options lack the added nodes too, and those have not connected, the copies have the files, options and messages of a store that never grew, after a move to new volumes.
-That store must resume by itself.
+So both resume, or both wait.
+
+The second choice was tried: copies of any number of members waited for `store recover`. That removes this fault, but also the documented start from copies of all replicas: in the script of that
+procedure, no broker became ready. The change was dropped, because it would stop every moved store to protect one whose `--nodes` is outdated and that has lost a majority of its disks.
 
 **Tests.** In `MemberChangesTest`: `electsNoCopyFromBeforeAGrowthWhileTheAddedReplicasAreDown`, and the expected failure `knownIssueElectsNoCopyWhoseOptionsLackTheAddedReplicas`.

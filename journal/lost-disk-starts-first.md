@@ -13,7 +13,16 @@ It could stop a surviving replica that had missed the election. It also refused 
 
 **Cost.** One more restart of that node. After a recovery, the admission of a suspect replica waits for the disks of all answering members.
 
-**Limits.** Lost disks that form a majority, while all other replicas are down, have exactly the inputs of a restart before the loss. Replicas of 0.4.0 save no generations.
+**What remains, and why no protocol can close it.** Take two executions that agree until all replicas stop.
+
+1. Replicas a and b restart, and c never returns. They are an intact majority, so they must serve.
+2. The disks of a and b are removed. The store is recovered on c and two empty disks, confirms a write and stops. Then a and b start on their former disks, and c stays down. They must not serve.
+
+The recovery cannot write to an absent disk, so in both, a and b start with identical disks and get no message from c. The outage in the first can have any length.
+Waiting for all replicas would break the first. Only the operator's deletion of the marker tells the two apart.
+
+Replicas of 0.4.0 save no generations.
 
 **Tests.** In `ReplicaIntegrityTest`: `stopsOnALostDiskThatStartsBeforeTheRecoveredReplicas`, `stopsOnALostDiskWhosePeerLacksTheRecoveryTerm` and `replacesTheDataOfALostDiskThatReturnsAfterARecovery`.
 `RecoverySimulationTest.losesNothingWhenAReplacedDiskReturns` and `RecoveryRaceTest.votesForAPeerToWhichItCannotConnect`.
+The second execution is the expected failure `ReplicaIntegrityTest.knownIssueElectsNoLostDiskIfAMajorityOfThemReturnsAfterARecovery`.

@@ -4,6 +4,7 @@ import static io.fenceq.store.raft.consensus.host.TestCluster.assertNever;
 import static io.fenceq.store.raft.consensus.host.TestCluster.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
@@ -221,6 +222,28 @@ final class ReplicaIntegrityTest {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             restoreLostDiskAfterRecovery(cluster);
             assertStopsAndWaitsForReplicaA(cluster);
+        }
+    }
+
+    /** The disks of a and b equal those of a group that restarts without c, and that must serve. */
+    @Test
+    void knownIssueElectsNoLostDiskIfAMajorityOfThemReturnsAfterARecovery() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            List<String> lostNames = List.of("a", "b");
+            cluster.assertNothingLost();
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            for (String name : lostNames) Files.move(cluster.getDataDirectory(name), directory.resolve("lost-" + name));
+            recoverWithoutReplicaA(cluster);
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            for (String name : lostNames) {
+                Disk.deleteDirectory(cluster.getDataDirectory(name));
+                Files.move(directory.resolve("lost-" + name), cluster.getDataDirectory(name));
+                cluster.startReplica(name);
+            }
+
+            String message = "a lost disk leads";
+            KnownIssue.expectFailure(
+                    message, () -> assertThrows(AssertionError.class, cluster::waitForLeader, message));
         }
     }
 

@@ -88,7 +88,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A batch was split by outdated routes](batch-split-by-cached-routes.md)
 - [A block-level rollback went unnoticed in an idle group](rollback-of-idle-group.md)
 - [A block-level rollback went unnoticed once its witnesses had restarted (partly open)](block-level-rollback.md)
-- [A broker joined a foreign cluster while its own was down](only-foreign-nodes-answer.md)
+- [A broker joined a foreign cluster while its own was down (partly open)](only-foreign-nodes-answer.md)
 - [A broker of 0.4.0 could not shorten a visibility timeout](old-gateway-cannot-shorten-visibility.md)
 - [A broker on a database copy reached the original cluster](database-copy-reached-original-cluster.md)
 - [A broker stayed on a refused former primary](broker-stayed-on-refused-primary.md)
@@ -138,7 +138,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A lost disk stopped the store after a recovery from a rolled-back survivor](rolled-back-survivor.md)
 - [A lost disk that 0.4.0 wrote kept its abandoned state](lost-disk-of-earlier-release.md)
 - [A lost disk that returned after a recovery kept its state](lost-disk-returns.md)
-- [A lost disk that started first voted after a recovery](lost-disk-starts-first.md)
+- [A lost disk that started first voted after a recovery (partly open)](lost-disk-starts-first.md)
 - [A made-up receipt revealed tasks beyond the scope](forged-receipt-probe.md)
 - [A missing segment brought back a truncated entry](lost-middle-segment.md)
 - [A mistyped backup name fixed a database's shard count](mistyped-backup-fixed-shard-count.md)
@@ -159,7 +159,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
 - [A queue that was created again had the deleted queue's SQS attributes](recreated-queue-has-cached-attributes.md)
 - [A queue that was reported as paused handed out tasks](unsynchronized-pause.md)
-- [A reconciled queue lost its labels](reconciliation-drops-labels.md)
+- [A reconciled queue lost its labels (partly open)](reconciliation-drops-labels.md)
 - [A recovered replica exited once more](recovered-replica-exits-again.md)
 - [A refused duplicate call let a successor overtake](refused-duplicate-enqueue.md)
 - [A refused restore let a secure local cluster start without tokens](refused-restore-drops-secure-flag.md)
@@ -191,7 +191,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A revoked token acted through a slow upload](revoked-token-upload.md)
 - [A role's statement timeout stopped the store](postgres-statement-timeout.md)
 - [A running producer reordered the replay after a restore](replay-behind-failed-enqueue.md)
-- [A scheduled task of a new queue overtook the replay](new-queue-during-replay.md)
+- [A scheduled task of a new queue overtook the replay (partly open)](new-queue-during-replay.md)
 - [A search result opened another account's task](search-opened-another-task.md)
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)

@@ -9,4 +9,17 @@ no ID, records their keys. A stopping broker waits for an operator request whose
 
 **Cost.** Callers without a valid token get 200 records a second, and the rest a count, because they could otherwise fill the disk.
 
+**A record for each call of a flood is open.** The caller chooses the rate and up to 600 characters of each path, so a complete log grows as fast as the caller sends, in any encoding. The alternatives, argued and not built:
+
+| Alternative | Why it fails |
+|---|---|
+| Merge identical calls | Distinct paths or ports defeat it. |
+| Delay each refusal until its record may be written | A caller can open further connections. The waiting calls then need unlimited memory, or are dropped, which is again a refusal without a record. |
+| Accept connections only as fast as records may be written | A token is unknown until its request is read, so a flood would lock out valid callers. |
+| A log file of fixed size | The flood overwrites the earlier records. |
+
+Two parts were fixable. The count was written only with a later record, so the end of a flood could stay unreported, and it named neither operation nor caller, so a flood hid the calls of other hosts.
+`OmittedCalls` now counts by operation, outcome and host, and the broker writes these counts every second and when it stops. The paths and ports of those calls are still lost.
+`SecureClusterTest.auditsEveryCallOfAFloodWithoutAToken` checks that records and counts add up to the calls, and keeps the expected failure. `OmittedCallsTest` checks the bound.
+
 **Tests.** `SecureClusterTest.auditsOperatorCallsThatAreRefusedBeforeExecution`, `SqsSignatureTest.auditsAnActionThatIsRefusedAtItsFirstRead`.

@@ -11,7 +11,8 @@ import io.fenceq.broker.problem.ApiException;
 import io.fenceq.broker.sqs.SqsService;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
-import java.util.concurrent.atomic.AtomicLong;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /** Audits the operator calls that end before a gateway, which audits all others, has received an operator request. */
@@ -20,7 +21,7 @@ final class CallAudit {
     private static final double MAX_UNAUTHENTICATED_RECORDS_PER_SECOND = 200;
 
     private final RateLimiter unauthenticatedLimiter = RateLimiter.create(MAX_UNAUTHENTICATED_RECORDS_PER_SECOND);
-    private final AtomicLong omittedRecordCount = new AtomicLong();
+    private final OmittedCalls omittedCalls = new OmittedCalls();
 
     /** Does nothing unless {@code exchange} is an operator call. */
     void recordOutcome(Exchange exchange, String outcome) {
@@ -29,17 +30,21 @@ final class CallAudit {
                 : findNativeOperatorAction(exchange);
         if (operation == null) return;
         Principal principal = exchange.getPrincipal();
+        SocketAddress address = exchange.connection.channel.remoteAddress();
         if (principal == null && !unauthenticatedLimiter.tryAcquire()) {
-            omittedRecordCount.incrementAndGet();
+            omittedCalls.addCall(
+                    operation, outcome, address instanceof InetSocketAddress socket ? socket.getHostString() : "");
             return;
         }
-        AuditLog.recordCall(
-                principal,
-                operation,
-                outcome,
-                exchange.getResource(),
-                exchange.connection.channel.remoteAddress(),
-                omittedRecordCount.getAndSet(0));
+        AuditLog.recordCall(principal, operation, outcome, exchange.getResource(), address);
+    }
+
+    /** Writes the counts of the calls without a record since the previous call. */
+    void writeSummaries() {
+        omittedCalls
+                .takeCounts()
+                .forEach((group, callCount) ->
+                        AuditLog.recordOmittedCalls(group.operation(), group.outcome(), group.clientHost(), callCount));
     }
 
     private static @Nullable String findNativeOperatorAction(Exchange exchange) {

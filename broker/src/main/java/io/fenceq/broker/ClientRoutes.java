@@ -38,7 +38,7 @@ final class ClientRoutes {
     private static final Route DASHBOARD = new Route(PAGE_METHODS, Dashboard::serveFile);
 
     private final Map<String, Route> routesByPath = new HashMap<>();
-    private final CallAudit callAudit = new CallAudit();
+    private final CallAudit callAudit;
     private final OriginPolicy originPolicy;
     private final AccessControl accessControl;
     private final CallGate callGate;
@@ -50,8 +50,10 @@ final class ClientRoutes {
             GatewayAccess gatewayAccess,
             Monitoring monitoring,
             StreamApi streamApi,
+            CallAudit callAudit,
             Map<String, Consumer<Exchange>> metaServicesByPath) {
         this.originPolicy = originPolicy;
+        this.callAudit = callAudit;
         accessControl = gatewayAccess.accessControl;
         callGate = gatewayAccess.callGate;
         jsonApi = new JsonApi(gatewayAccess, monitoring);

@@ -34,6 +34,7 @@ final class ClientServer {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
+    private static final long AUDIT_SUMMARY_INTERVAL_SECONDS = 1;
 
     private final EventLoopGroup eventLoops;
     private final List<RoleLoop<Gateway>> gatewayLoops;
@@ -42,6 +43,7 @@ final class ClientServer {
     private final StreamApi streamApi;
     private final GrpcMetaServices metaServices;
     private final CallGate callGate;
+    private final CallAudit callAudit = new CallAudit();
     private final ClientPort port;
 
     /** Starts listening, or throws with a one-line message. */
@@ -71,6 +73,7 @@ final class ClientServer {
                 gatewayAccess,
                 monitoring,
                 streamApi,
+                callAudit,
                 metaServices.createServices());
         try {
             port = new ClientPort(
@@ -85,6 +88,11 @@ final class ClientServer {
             throw e;
         }
         callGate.startTimeout();
+        var unused = eventLoops.scheduleWithFixedDelay(
+                callAudit::writeSummaries,
+                AUDIT_SUMMARY_INTERVAL_SECONDS,
+                AUDIT_SUMMARY_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
     }
 
     List<RoleLoop<Gateway>> getGatewayLoops() {
@@ -128,5 +136,6 @@ final class ClientServer {
         eventLoops
                 .shutdownGracefully(0, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                 .awaitUninterruptibly();
+        callAudit.writeSummaries();
     }
 }

@@ -277,8 +277,21 @@ class SecureClusterTest {
         }
 
         long missingCount = sentCount - countSecondBrokerRecords("/v1/queues/flooded");
+        waitUntil(() -> countOmittedDeletions() == missingCount);
         KnownIssue.expectFailure(
                 "calls without a record", () -> assertEquals(0, missingCount, "calls without a record"));
+    }
+
+    private static long countOmittedDeletions() throws Exception {
+        long callCount = 0;
+        for (String line :
+                Files.readAllLines(Path.of(cluster.findNode("broker-1").logFile()))) {
+            if (!line.contains("\"clientHost\":\"127.0.0.1\"") || !line.endsWith("}")) continue;
+            JsonNode record = new ObjectMapper().readTree(line);
+            if (record.path("operation").asText().equals("deleteQueue"))
+                callCount += record.path("omittedRecordCount").asLong();
+        }
+        return callCount;
     }
 
     private static Socket connectToSecondBroker() throws Exception {

@@ -48,13 +48,19 @@ public final class AuditLog {
             String operation,
             String outcome,
             String resource,
-            SocketAddress clientAddress,
-            long omittedRecordCount) {
-        LoggingEventBuilder line = startRecord(principal, operation, outcome)
+            SocketAddress clientAddress) {
+        startRecord(principal, operation, outcome)
                 .addKeyValue("resource", Ascii.truncate(resource, MAX_VALUE_CHARS, "..."))
-                .addKeyValue("clientAddress", String.valueOf(clientAddress));
-        if (omittedRecordCount > 0) line = line.addKeyValue("omittedRecordCount", omittedRecordCount);
-        line.log("Operator action");
+                .addKeyValue("clientAddress", String.valueOf(clientAddress))
+                .log("Operator action");
+    }
+
+    /** For calls without a valid token that have no record of their own. */
+    public static void recordOmittedCalls(String operation, String outcome, String clientHost, long callCount) {
+        startRecord(null, operation, outcome)
+                .addKeyValue("clientHost", clientHost)
+                .addKeyValue("omittedRecordCount", callCount)
+                .log("Operator action");
     }
 
     static void recordTokenChange(String operation, Token token) {

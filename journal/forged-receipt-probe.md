@@ -19,6 +19,8 @@ The cost: a genuine receipt that a scoped token sends later, or that precedes a 
 
 A second look (a model) found no way out either. The key history maps task keys to queues, but has no entry for a task without an ordering key, and is not indexed by task. Answering a missing task like a finished one would confirm
 completions that never happened. Hiding only the answers that are errors would satisfy the expected failure, while a made-up completion still revealed the task.
+A genuine receipt and a guessed one differ only in the secret, which 0.4.0 drew at random and erased. So the only remaining choice is to answer both with `TASK_NOT_FOUND`, which would give a wrong answer to
+every scoped worker that repeats a completion across a rolling upgrade. The leak ends by itself 12 h after the upgrade.
 
 **Tests.** `ForeignTaskTest.answersForgedReceiptOfForeignTaskAsThatOfMissingTask` and `showsTaskWithoutRetiredQueueIdOnlyToRecentReceiptWithItsId`.
 `hidesForeignTaskThatFinishedWithoutRetiredQueueId` is the expected failure.

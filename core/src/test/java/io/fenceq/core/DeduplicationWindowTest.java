@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationWindowTest {
@@ -72,11 +73,21 @@ class DeduplicationWindowTest {
         assertFalse(enqueueTask("second").getDuplicate());
     }
 
-    /** With the smaller lag, the next owner reads the same rows and times as after an immediate restart with a correct clock. */
     @ParameterizedTest
-    @ValueSource(longs = {301_000, 400_000})
-    void discardsNoTaskAfterAnOutageIfTheClockIsBehind(long clockLagMillis) {
-        restartAfterWindow(clockLagMillis);
+    @CsvSource({"2000, 0", "301000, 0", "400000, 0", "0, 400000", "400000, 400000"})
+    void discardsNoTaskAfterAnOutageIfTheClockIsBehind(long clockLagMillis, long storeLagMillis) {
+        restartAfterWindow(clockLagMillis, storeLagMillis);
+        broker.assertFails(UNAVAILABLE, "enqueue_task {" + formatTask("second") + "}");
+        assertTrue(enqueueTask("first").getDuplicate());
+        broker.advanceMillis(300_001);
+
+        assertFalse(enqueueTask("second").getDuplicate());
+    }
+
+    /** The next owner reads the same rows and times as after an immediate restart with correct clocks. */
+    @Test
+    void discardsNoTaskIfAllClocksStoodStillDuringAnOutage() {
+        restartAfterWindow(301_000, 301_000);
         var response = broker.await(broker.submit("enqueue_task {" + formatTask("second") + "}"));
 
         KnownIssue.expectFailure(
@@ -84,10 +95,49 @@ class DeduplicationWindowTest {
                 () -> assertFalse(response.getEnqueueTask().hasOriginal(), "discarded after the window"));
     }
 
-    private void restartAfterWindow(long clockLagMillis) {
+    @Test
+    void discardsNoTaskAfterAnOutageIfTheFirstOwnersClockWasAhead() {
+        broker.stepWallClock(200_000);
+        restartAfterWindow(200_000, 0);
+
+        broker.assertFails(UNAVAILABLE, "enqueue_task {" + formatTask("second") + "}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600000, 0", "0, 3600000", "4000, 4000"})
+    void answersADuplicateAfterAFailoverIfOneClockAgreesWithShardTime(long clockLagMillis, long storeLagMillis) {
+        enqueueTask("first");
+        broker.stepWallClock(-clockLagMillis);
+        broker.stepStoreClock(-storeLagMillis);
+        broker.restart();
+
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void answersADuplicateAfterAFailoverIfTheStoreClockHasAConstantOffset(long offsetMillis) {
+        broker.stepStoreClock(offsetMillis);
+        enqueueTask("first");
+        broker.restart();
+
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    @Test
+    void endsNoWindowByTheStoreClockAfterARestore() {
+        enqueueTask("first");
+        broker.stepStoreClock(3_600_000);
+        broker.restoreShards(broker.takeSnapshot(), shard -> true);
+
+        broker.assertFails(UNAVAILABLE, "enqueue_task {" + formatTask("repeat") + "}");
+    }
+
+    private void restartAfterWindow(long clockLagMillis, long storeLagMillis) {
         enqueueTask("first");
         broker.pauseMillis(301_000);
         broker.stepWallClock(-clockLagMillis);
+        broker.stepStoreClock(-storeLagMillis);
         broker.restart();
     }
 

@@ -101,6 +101,7 @@ final class SingleBroker implements Clock {
     };
     private long nowNanos;
     private long wallOffsetMillis;
+    private long storeWallOffsetMillis;
 
     SingleBroker() {
         this(OPTIONS);
@@ -144,6 +145,11 @@ final class SingleBroker implements Clock {
 
     void stepWallClock(long millis) {
         wallOffsetMillis += millis;
+    }
+
+    /** {@link #stepWallClock} moves only the broker's clock. */
+    void stepStoreClock(long millis) {
+        storeWallOffsetMillis += millis;
     }
 
     BrokerCore getCore() {
@@ -403,6 +409,8 @@ final class SingleBroker implements Clock {
         Store connection = cluster.connect(storeCallbacks::add);
         store = Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
             if (method.getName().equals("isSpaceLow")) return isSpaceLow;
+            if (method.getName().equals("getWallMillis"))
+                return WALL_ORIGIN_MILLIS + storeWallOffsetMillis + nowNanos / MILLISECOND;
             if (method.getName().equals("sendHeartbeat") && !peerMembers.isEmpty()) {
                 @SuppressWarnings("unchecked")
                 var callback = (Consumer<MembershipView>) arguments[1];

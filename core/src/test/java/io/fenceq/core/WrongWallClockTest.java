@@ -1,10 +1,11 @@
 package io.fenceq.core;
 
+import static io.fenceq.protocol.v1.ErrorCode.INVALID_ARGUMENT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.protocol.v1.LeasedTask;
-import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,10 +51,36 @@ class WrongWallClockTest {
         String request = formatEnqueue(field, 364 * DAY_MILLIS);
         broker.call(request);
         broker.stepWallClock(-2 * DAY_MILLIS);
-        var response = broker.await(broker.submit(request));
+        broker.stepStoreClock(-2 * DAY_MILLIS);
 
-        KnownIssue.expectFailure(
-                "INVALID_ARGUMENT", () -> assertTrue(response.getEnqueueTask().getDuplicate(), response.toString()));
+        assertTrue(broker.call(request).getEnqueueTask().getDuplicate());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run_at", "schedule_at"})
+    void limitsANewTaskByTheStoreClockWhenTheClockIsBehind(String field) {
+        String validRequest = formatEnqueue(field, 364 * DAY_MILLIS);
+        String invalidRequest = formatEnqueue(field, 366 * DAY_MILLIS);
+        broker.stepWallClock(-2 * DAY_MILLIS);
+
+        broker.assertFails(INVALID_ARGUMENT, invalidRequest);
+        assertFalse(broker.call(validRequest).getEnqueueTask().getDuplicate());
+    }
+
+    @Test
+    void refusesOnlyTheOrderingKeyOfATaskBeyondTheLimitInABatch() {
+        String task = "tasks {queue: 'q' ordering_key: '%s' task_key: '%s' payload: '' run_at: %d}";
+        var response = broker.call("enqueue_tasks {" + task.formatted("a", "predecessor", 0)
+                + task.formatted("a", "invalid", broker.getWallMillis() + 366 * DAY_MILLIS)
+                + task.formatted("b", "other", 0) + "}");
+
+        assertEquals(
+                INVALID_ARGUMENT,
+                response.getEnqueueTasks().getResults(0).getProblem().getCode());
+        assertEquals(
+                INVALID_ARGUMENT,
+                response.getEnqueueTasks().getResults(1).getProblem().getCode());
+        broker.leaseTask("other");
     }
 
     private String formatEnqueue(String field, long delayMillis) {

@@ -34,6 +34,11 @@ public interface Store extends AutoCloseable {
     /** Returns whether {@code group} last reported a nearly full disk. It still accepts writes. */
     boolean isSpaceLow(int group);
 
+    /** Returns the highest wall-clock time among the reachable nodes of {@code group}, or 0 if none has reported it. */
+    default long getWallMillis(int group) {
+        return 0;
+    }
+
     /**
      * Returns the groups that a reachable node on this host or in {@code zone} leads while it is healthy, in ascending order.
      * An empty zone matches no node.

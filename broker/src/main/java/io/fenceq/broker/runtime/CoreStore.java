@@ -43,6 +43,11 @@ final class CoreStore implements Store {
     }
 
     @Override
+    public long getWallMillis(int group) {
+        return store.getWallMillis(group);
+    }
+
+    @Override
     public List<Integer> listNearGroups(String zone) {
         return store.listNearGroups(zone);
     }

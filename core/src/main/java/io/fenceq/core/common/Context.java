@@ -4,6 +4,7 @@ import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.environment.Clock;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.store.StoreLayout;
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one role of a broker share. Only {@link #metrics} is shared with its other roles. */
@@ -13,6 +14,9 @@ public final class Context {
 
     /** An owner decides a request within this time of its arrival at the gateway, or never. */
     public static final long CALL_TIMEOUT_MILLIS = 5_000;
+
+    /** The limit on delays and deduplication windows. */
+    public static final long MAX_DELAY_MILLIS = Duration.ofDays(365).toMillis();
 
     /** The shard that holds the catalog, beside its queue partitions. */
     public static final int CATALOG_SHARD = 0;

@@ -91,6 +91,10 @@ public final class StorePipelines {
         return store.isSpaceLow(store.getLayout().getGroup(shard));
     }
 
+    long getStoreWallMillis(int shard) {
+        return store.getWallMillis(store.getLayout().getGroup(shard));
+    }
+
     RequestPipeline<WriteOperation, WriteResult> getWritePipeline(int shard) {
         return writes.get(store.getLayout().getGroup(shard));
     }

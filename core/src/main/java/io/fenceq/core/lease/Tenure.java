@@ -150,6 +150,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         return (context.getNanos() + shardTimeOffsetNanos) / MILLISECOND;
     }
 
+    /** See {@link Store#getWallMillis}. */
+    public long getStoreWallMillis() {
+        return pipelines.getStoreWallMillis(shard);
+    }
+
     /** Returns the {@link Context#getNanos} at which shard time reaches {@code shardTimeMillis}. */
     public long toBrokerNanos(long shardTimeMillis) {
         return shardTimeMillis * MILLISECOND - shardTimeOffsetNanos;

@@ -3,6 +3,7 @@ package io.fenceq.store.postgres;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.collect.Maps;
+import io.fenceq.store.ClockSample;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import java.security.SecureRandom;
@@ -32,7 +33,9 @@ final class MembershipPoller {
     private static final long POLL_INTERVAL_MICROS = 100_000;
     private static final long MAX_POLL_GAP_NANOS = 500_000_000;
     private static final long SILENCE_TIMEOUT_NANOS = 1_500_000_000;
+    private static final long CLOCK_SAMPLE_INTERVAL_MILLIS = 2_000;
 
+    private static final String READ_CLOCK = "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
     private static final String UPDATE_MEMBERSHIP =
             "SELECT fenceq.update_membership(?::text, ?::bigint, ?::text, ?::text, ?::boolean, ?::text, ?, ?, ?, ?, ?)";
     private static final String READ_VIEW = """
@@ -60,6 +63,7 @@ final class MembershipPoller {
     private final BlockingQueue<Heartbeat> latestHeartbeat = new ArrayBlockingQueue<>(1);
     private volatile Consumer<MembershipView> listener = view -> {};
     private volatile boolean isClosed;
+    private volatile @Nullable ClockSample serverClock;
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());
     private final Map<StoredHeartbeat, Long> firstSeenNanosByHeartbeat = new HashMap<>();
@@ -79,6 +83,12 @@ final class MembershipPoller {
         listener = newListener;
     }
 
+    /** Returns 0 until the server's clock has been read. */
+    long getServerWallMillis() {
+        ClockSample sample = serverClock;
+        return sample == null ? 0 : sample.estimateWallMillis();
+    }
+
     /** No callback runs afterwards. */
     void close() {
         isClosed = true;
@@ -93,6 +103,7 @@ final class MembershipPoller {
         long polledAtNanos = System.nanoTime();
         long graceStartNanos = polledAtNanos;
         while (true) {
+            refreshServerClock(session);
             DataLossDetector.updateReplicationState(session);
             Heartbeat heartbeat = null;
             if (canServe.getAsBoolean()) heartbeat = latestHeartbeat.poll(POLL_INTERVAL_MICROS, MICROSECONDS);
@@ -114,6 +125,12 @@ final class MembershipPoller {
             else if (isGraceOver && removeSilentMembers(session, polledAtNanos) && refreshView(session))
                 deliverView(listener);
         }
+    }
+
+    private void refreshServerClock(Session session) throws SQLException {
+        ClockSample sample = serverClock;
+        if (sample != null && sample.getAgeMillis() < CLOCK_SAMPLE_INTERVAL_MILLIS) return;
+        session.executeQuery(READ_CLOCK, row -> serverClock = new ClockSample(row.getLong(1), System.nanoTime()));
     }
 
     /** Two live processes with one name would otherwise replace each other with every heartbeat. */

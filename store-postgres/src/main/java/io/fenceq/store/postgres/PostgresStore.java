@@ -256,6 +256,11 @@ public final class PostgresStore implements Store {
     }
 
     @Override
+    public long getWallMillis(int group) {
+        return membership.getServerWallMillis();
+    }
+
+    @Override
     public void sendHeartbeat(Member member, Consumer<MembershipView> callback) {
         membership.submitHeartbeat(member, callback);
         if (System.nanoTime() - lastWriteNanos < IDLE_COMMIT_INTERVAL_NANOS) return;

@@ -46,6 +46,11 @@ class PostgresStoreConformanceTest extends StoreConformanceSuite {
         }
     }
 
+    @Test
+    void reportsItsWallClock() {
+        checkReportsWallClock();
+    }
+
     @Override
     protected Store connect() throws Exception {
         DatabaseUrl url = DatabaseUrl.parse(server.getUrl("postgres"));

@@ -45,6 +45,11 @@ class RaftStoreConformanceTest extends StoreConformanceSuite {
         }
     }
 
+    @Test
+    void reportsItsWallClock() {
+        checkReportsWallClock();
+    }
+
     @Override
     protected Store connect() throws Exception {
         return cluster.connect();

@@ -55,6 +55,15 @@ public abstract class StoreConformanceSuite {
     /** Returns the thread of every connection. */
     protected abstract Executor getStoreThread();
 
+    /** For a store that has a wall clock, and runs on this machine. */
+    protected final void checkReportsWallClock() {
+        long startMillis = System.currentTimeMillis();
+        long storeMillis = BlockingStore.retryUntil(
+                () -> store.callOnStoreThread(connection -> connection.getWallMillis(0)),
+                millis -> millis >= startMillis);
+        assertTrue(storeMillis < System.currentTimeMillis() + 60_000, "storeMillis=" + storeMillis);
+    }
+
     @BeforeEach
     final void setUpConnection() throws Exception {
         store = openConnection();

@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.request;
 
+import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_KEY_BYTES;
 import static io.fenceq.core.gateway.request.FieldChecks.MAX_NAME_LENGTH;
 import static io.fenceq.core.gateway.request.FieldChecks.abbreviate;
@@ -49,6 +50,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.SuccessorAction;
 import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every field of a client's request against the API's limits. Nothing behind it sees an invalid request. */
@@ -58,7 +60,10 @@ public final class RequestValidator {
 
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int MAX_MESSAGE_BYTES = 64 << 10;
-    private static final long MAX_DELAY_MILLIS = Duration.ofDays(365).toMillis();
+    /** Independent of the clock. The owner, which can recognize a repeat, limits a new task's due time further. */
+    private static final long MAX_DUE_MILLIS =
+            Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
     private static final long MAX_WAIT_MILLIS = 60_000;
     /** Longer than a gateway retries an enqueue, so that its retries cannot create a second task. */
     private static final long MIN_RETENTION_MILLIS = 10_000;
@@ -245,7 +250,7 @@ public final class RequestValidator {
         checkSize("payload", task.getPayload().size(), MAX_PAYLOAD_BYTES);
         checkRange("delayMillis", task.getDelayMillis(), 0, MAX_DELAY_MILLIS);
         if (task.getRunAt() != 0) {
-            checkRange("runAt", task.getRunAt(), 0, context.getWallMillis() + MAX_DELAY_MILLIS);
+            checkRange("runAt", task.getRunAt(), 0, MAX_DUE_MILLIS);
             if (task.getDelayMillis() != 0)
                 throw new InvalidRequestException("delayMillis and runAt exclude each other");
         }
@@ -256,7 +261,7 @@ public final class RequestValidator {
             checkRange("deduplication.windowMillis", deduplication.getWindowMillis(), 1, MAX_DELAY_MILLIS);
         }
         if (task.hasScheduleAt()) {
-            checkScheduleAt(task.getScheduleAt());
+            checkRange("scheduleAt", task.getScheduleAt(), 1, MAX_DUE_MILLIS);
             if (task.getDelayMillis() != 0
                     || task.getRunAt() != 0
                     || task.hasDeduplication()
@@ -268,15 +273,11 @@ public final class RequestValidator {
         if (task.getHeadersCount() > 0) checkHeaders(task.getHeadersMap());
     }
 
-    private void checkScheduleAt(long scheduleAt) {
-        checkRange("scheduleAt", scheduleAt, 1, context.getWallMillis() + MAX_DELAY_MILLIS);
-    }
-
     private void checkRescheduling(RepairAction action, boolean hasScheduleAt, long scheduleAt) {
         if (hasScheduleAt != (action == RepairAction.RESCHEDULE)) {
             throw new InvalidRequestException("scheduleAt is required with, and only with, action=reschedule");
         }
-        if (hasScheduleAt) checkScheduleAt(scheduleAt);
+        if (hasScheduleAt) checkRange("scheduleAt", scheduleAt, 1, context.getWallMillis() + MAX_DELAY_MILLIS);
     }
 
     private static void checkNextStep(NextStep step) {

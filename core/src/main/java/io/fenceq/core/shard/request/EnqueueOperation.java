@@ -2,6 +2,7 @@ package io.fenceq.core.shard.request;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
+import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -173,8 +174,14 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Refuses each task that cannot be applied, with all of its ordering key. Answers, and returns false, if none is left. */
     private boolean checkTaskKeys() {
+        for (Item item : items) {
+            if (item.task.exists() || findDiscard(item) != null) continue;
+            checkDueTime(item, "runAt", item.request.getRunAt());
+            checkDueTime(item, "scheduleAt", item.request.getScheduleAt());
+        }
         Map<ByteString, Long> newDigests = items.size() == 1 ? Map.of() : new HashMap<>();
         for (Item item : items) {
+            if (item.refusal != null && item.refusal.getCode() == ErrorCode.INVALID_ARGUMENT) continue;
             long expectedDigest = item.contentDigest;
             DeduplicationRecord discard = findDiscard(item);
             if (item.task.exists()) {
@@ -202,6 +209,15 @@ final class EnqueueOperation extends RequestOperation {
         return false;
     }
 
+    /** Only a new task key is checked, so a clock that is behind cannot make a repeat invalid. */
+    private void checkDueTime(Item item, String field, long dueMillis) {
+        if (dueMillis == 0) return;
+        long maxDueMillis =
+                Math.max(shard.context.getWallMillis(), shard.tenure.getStoreWallMillis()) + MAX_DELAY_MILLIS;
+        if (dueMillis > maxDueMillis)
+            refuseKey(item, ErrorCode.INVALID_ARGUMENT, field + "=" + dueMillis + " must be at most " + maxDueMillis);
+    }
+
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
         if (window == null && shard.resources.pipelines.isSpaceLow(shard.getId())) {
@@ -215,8 +231,8 @@ final class EnqueueOperation extends RequestOperation {
                     ErrorCode.UNAVAILABLE,
                     "the window of deduplication.id="
                             + item.request.getDeduplication().getId()
-                            + " has ended on the wall clock only, after an outage or a clock error; retry in "
-                            + (window.record.getShardDeadlineMillis() - shard.tenure.getShardTimeMillis()) + " ms");
+                            + " may have ended during an outage, or a wall clock is wrong; retry in "
+                            + window.getRemainingShardMillis() + " ms");
         }
     }
 
@@ -246,7 +262,8 @@ final class EnqueueOperation extends RequestOperation {
 
     /** A restore continues the shard time of its backup, and requires a correct wall clock. */
     private boolean isOpen(DeduplicationRow window) {
-        return window.isWindowOpen() && !(window.mayHaveEnded() && shard.dataLoss.isBeforeLoss(window.getEpoch()));
+        return window.isWindowOpen()
+                && !(window.isPastWallDeadline() && shard.dataLoss.isBeforeLoss(window.getEpoch()));
     }
 
     /** Returns the task that stands for {@code item}, whose task key has no task of its own, or null if none does. */

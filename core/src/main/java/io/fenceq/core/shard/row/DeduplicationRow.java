@@ -16,6 +16,9 @@ import io.fenceq.store.Mutations;
 public final class DeduplicationRow extends Row {
     private static final int OVERHEAD_BYTES = 400;
 
+    /** Clocks that differ by at most this much cause no refusal after a change of owner, until a window's end. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
+
     public DeduplicationRecord record = DeduplicationRecord.getDefaultInstance();
 
     public DeduplicationRow(ShardStorage storage, ByteString key) {
@@ -33,20 +36,39 @@ public final class DeduplicationRow extends Row {
     }
 
     /**
-     * Returns whether an open window may have ended while the shard had no owner, when shard time stops. It has not if the
-     * wall clock is wrong.
+     * Returns whether an open window may have ended while the shard had no owner, when shard time stops. The
+     * brokers' and the store's wall clocks each measure the window's age, and the higher result counts. If that is below the
+     * age in shard time, both are wrong, and nothing bounds the outage.
      */
     public boolean mayHaveEnded() {
-        return getEpoch() < storage.tenure.getTenureEpoch()
-                && storage.context.getWallMillis() >= record.getWallDeadlineMillis();
+        if (getEpoch() >= storage.tenure.getTenureEpoch()) return false;
+        long remainingMillis = record.getWallDeadlineMillis() - storage.context.getWallMillis();
+        long storeMillis = storage.tenure.getStoreWallMillis();
+        if (storeMillis != 0) {
+            long deadlineMillis = record.getStoreDeadlineMillis() != 0
+                    ? record.getStoreDeadlineMillis()
+                    : record.getWallDeadlineMillis();
+            remainingMillis = Math.min(remainingMillis, deadlineMillis - storeMillis);
+        }
+        return remainingMillis <= 0 || remainingMillis > getRemainingShardMillis() + MAX_CLOCK_SKEW_MILLIS;
+    }
+
+    public boolean isPastWallDeadline() {
+        return storage.context.getWallMillis() >= record.getWallDeadlineMillis();
+    }
+
+    public long getRemainingShardMillis() {
+        return record.getShardDeadlineMillis() - storage.tenure.getShardTimeMillis();
     }
 
     public void openWindow(TaskRow task, long windowMillis) {
+        long storeMillis = storage.tenure.getStoreWallMillis();
         replaceRecord(DeduplicationRecord.newBuilder()
                 .setTaskId(task.record.taskId)
                 .setTaskKey(task.record.taskKey)
                 .setKeyRow(task.record.keyRow)
                 .setShardDeadlineMillis(storage.tenure.getShardTimeMillis() + windowMillis)
+                .setStoreDeadlineMillis(storeMillis == 0 ? 0 : storeMillis + windowMillis)
                 .setWallDeadlineMillis(storage.context.getWallMillis() + windowMillis));
     }
 
@@ -54,6 +76,7 @@ public final class DeduplicationRow extends Row {
     public void recordDiscard(DeduplicationRow window, long contentDigest, long retentionEndMillis) {
         replaceRecord(window.record.toBuilder()
                 .clearKeyRow()
+                .clearStoreDeadlineMillis()
                 .setContentDigest(contentDigest)
                 .setShardDeadlineMillis(retentionEndMillis)
                 .setWallDeadlineMillis(Long.MAX_VALUE));

@@ -68,6 +68,14 @@ final class LeaderRouter {
         return 2 * lowSpaceCount > nodeByAddress.size();
     }
 
+    long getMaxWallMillis() {
+        long maxWallMillis = 0;
+        for (NodeConnection direct : nodeByAddress.values())
+            maxWallMillis =
+                    Math.max(maxWallMillis, relays.selectConnection(direct).getWallMillis());
+        return maxWallMillis;
+    }
+
     /** Passes each group whose leader or term has changed to {@code onLeaderChange}. */
     void updateLeaders(IntConsumer onLeaderChange) {
         for (int group = 0; group < leaderByGroup.length; group++) {

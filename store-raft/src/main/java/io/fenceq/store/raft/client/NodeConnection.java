@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.ClockSample;
 import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.rpc.Messages;
@@ -55,6 +56,7 @@ final class NodeConnection implements ConnectionListener {
     private @Nullable Connection connection;
     private @Nullable NodeState state;
     private @Nullable NodeStatus status;
+    private @Nullable ClockSample clock;
     private String nodeName = "";
     private boolean isLocal;
     private String condition = "connecting";
@@ -111,6 +113,11 @@ final class NodeConnection implements ConnectionListener {
     /** Returns the replicas that this node knows of, or none while it is disconnected. */
     List<String> getReplicaAddresses() {
         return state == null ? List.of() : state.replicaAddresses();
+    }
+
+    /** Returns 0 unless the node has reported its wall clock on the current connection. */
+    long getWallMillis() {
+        return clock == null ? 0 : clock.estimateWallMillis();
     }
 
     void requestStatus() {
@@ -180,6 +187,7 @@ final class NodeConnection implements ConnectionListener {
         connection = null;
         state = null;
         status = null;
+        clock = null;
     }
 
     @Override
@@ -211,6 +219,7 @@ final class NodeConnection implements ConnectionListener {
             listener.onStateChange();
         } else if (type == Messages.RESULT && requestId == STATUS_REQUEST_ID) {
             status = NodeStatus.decode(frame);
+            if (frame.isReadable(Long.BYTES)) clock = new ClockSample(frame.readLong(), System.nanoTime());
             nodeName = status.nodeName();
         } else {
             listener.onMessage(this, type, requestId, frame);

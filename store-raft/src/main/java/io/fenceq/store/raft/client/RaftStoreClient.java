@@ -163,6 +163,11 @@ public final class RaftStoreClient implements Store {
     }
 
     @Override
+    public long getWallMillis(int group) {
+        return router.getMaxWallMillis();
+    }
+
+    @Override
     public List<Integer> listNearGroups(String zone) {
         return router.listNearGroups(zone);
     }

@@ -104,6 +104,11 @@ final class ShardedStore implements Store {
     }
 
     @Override
+    public long getWallMillis(int group) {
+        return sets.get(group / groupsPerSet).getWallMillis(group % groupsPerSet);
+    }
+
+    @Override
     public List<Integer> listNearGroups(String zone) {
         return IntStream.range(0, sets.size())
                 .boxed()

@@ -190,6 +190,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A retry changed tasks that nobody had selected](retry-changes-unselected-tasks.md)
 - [A revoked token acted through a slow upload](revoked-token-upload.md)
 - [A role's statement timeout stopped the store](postgres-statement-timeout.md)
+- [A rolling restart resolved a queue's alerts](restart-resolves-alerts.md)
 - [A running producer reordered the replay after a restore](replay-behind-failed-enqueue.md)
 - [A scheduled task of a new queue overtook the replay (partly open)](new-queue-during-replay.md)
 - [A search result opened another account's task](search-opened-another-task.md)

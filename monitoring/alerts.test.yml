@@ -303,3 +303,48 @@ tests:
     input_series:
       - {series: 'fenceq_queue_recent_task_failures{job="fenceq",instance="b1",queue="charges"}', values: 3+0x25 12+0x4}
     alert_rule_test: [{eval_time: 30m, alertname: FenceqTaskKeepsFailing, exp_alerts: []}]
+
+  # No broker reports the queue at minute 20, between its owners. Its series end at minute 31.
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b1",queue="charges",state="blocked"}', values: 1+0x19 stale}
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b2",queue="charges",state="blocked"}', values: _x21 1+0x9 stale}
+      - {series: 'fenceq_queue_recent_task_failures{job="fenceq",instance="b1",queue="charges"}', values: 12+0x19 stale}
+      - {series: 'fenceq_queue_recent_task_failures{job="fenceq",instance="b2",queue="charges"}', values: _x21 12+0x9 stale}
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b1",queue="charges",state="dead_lettered"}', values: 1+0x19 stale}
+      - {series: 'fenceq_queue_tasks{job="fenceq",instance="b2",queue="charges",state="dead_lettered"}', values: _x21 1+0x9 stale}
+      - {series: 'fenceq_queue_oldest_ready_task_age_seconds{job="fenceq",instance="b1",queue="charges"}', values: 600+0x19 stale}
+      - {series: 'fenceq_queue_oldest_ready_task_age_seconds{job="fenceq",instance="b2",queue="charges"}', values: _x21 600+0x9 stale}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: FenceqTasksBlocked
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: critical}
+            exp_annotations:
+              summary: "Queue charges has blocked tasks, which stop their ordering keys."
+              runbook: docs/runbook.md#fenceqtasksblocked
+      - {eval_time: 35m, alertname: FenceqTasksBlocked, exp_alerts: []}
+      - eval_time: 22m
+        alertname: FenceqTaskKeepsFailing
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: critical}
+            exp_annotations:
+              summary: "A task of queue charges keeps failing, and holds its ordering key."
+              runbook: docs/runbook.md#fenceqtaskkeepsfailing
+      - {eval_time: 35m, alertname: FenceqTaskKeepsFailing, exp_alerts: []}
+      - eval_time: 22m
+        alertname: FenceqTasksDeadLettered
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: warning}
+            exp_annotations:
+              summary: "Queue charges has dead-lettered tasks."
+              runbook: docs/runbook.md#fenceqtasksdeadlettered
+      - {eval_time: 35m, alertname: FenceqTasksDeadLettered, exp_alerts: []}
+      - eval_time: 22m
+        alertname: FenceqQueueNotDraining
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: critical}
+            exp_annotations:
+              summary: "A task of queue charges has been ready for more than 5 minutes."
+              runbook: docs/runbook.md#fenceqqueuenotdraining
+      - {eval_time: 35m, alertname: FenceqQueueNotDraining, exp_alerts: []}

@@ -1,4 +1,5 @@
 # Alert rules for a cluster whose brokers are scraped as job "fenceq". docs/runbook.md has an entry for each.
+# A queue's series is absent between the scrapes of its old and new owner, which keep_firing_for covers.
 groups:
   - name: fenceq
     rules:
@@ -26,6 +27,7 @@ groups:
       - alert: FenceqTasksBlocked
         expr: sum by (job, queue) (fenceq_queue_tasks{state="blocked"}) > 0
         for: 5m
+        keep_firing_for: 3m
         labels: {severity: critical}
         annotations:
           summary: "Queue {{ $labels.queue }} has blocked tasks, which stop their ordering keys."
@@ -33,6 +35,7 @@ groups:
       - alert: FenceqTaskKeepsFailing
         expr: max by (job, queue) (fenceq_queue_recent_task_failures) >= 10
         for: 10m
+        keep_firing_for: 3m
         labels: {severity: critical}
         annotations:
           summary: "A task of queue {{ $labels.queue }} keeps failing, and holds its ordering key."
@@ -40,6 +43,7 @@ groups:
       - alert: FenceqTasksDeadLettered
         expr: sum by (job, queue) (fenceq_queue_tasks{state="dead_lettered"}) > 0
         for: 15m
+        keep_firing_for: 3m
         labels: {severity: warning}
         annotations:
           summary: "Queue {{ $labels.queue }} has dead-lettered tasks."
@@ -47,6 +51,7 @@ groups:
       - alert: FenceqQueueNotDraining
         expr: max by (job, queue) (fenceq_queue_oldest_ready_task_age_seconds) > 300
         for: 2m
+        keep_firing_for: 3m
         labels: {severity: critical}
         annotations:
           summary: "A task of queue {{ $labels.queue }} has been ready for more than 5 minutes."

@@ -16,10 +16,31 @@ Recording every missing commit was rejected: one broker that had been tried on a
 **Cost.** One table, with a row per server start, and 8 more bytes in a state file. If a trial began during an outage of the original, and its state directory is then used there,
 the original is refused until a backup and restore.
 
-**What remains, and why.** A copy starts beside the original, brokers confirm tasks on it, and then return to the original, which has been running throughout. Every file and row is the same
+**What remains, and why.** A copy starts beside the original, brokers confirm tasks on it, and then return to the original, which another broker was using when they moved. Every file and row is the same
 as after a trial run; only the operator's intent differs. The brokers with those state directories refuse the original, and the others serve.
 
 **Tests.** In `WitnessTest`: `recordsLossOfUnlistedWitnessUnderAnotherUrl`, `recordsLossOfCopyFromBeforeUpgrade`, and against false alarms `recordsNoLossAfterTrialRunThatPrecedesRestartOrUpgrade`.
 `knownIssueRecordsLossAfterReturnFromConcurrentCopy` is the expected failure for what remains.
 
-**Open around an upgrade.** An independent tester (a model) found two cases, now expected failures in `WitnessTest`; no fix was tried. The first outage of a 0.4.0 database ends at its server's start instead of its first use, so an idle running copy passes for a trial. And later outages ignore the commits of 0.4.0, so a trial can pass for a loss.
+## Outages without a server start
+
+An independent tester (a model) found the first two cases, and a developer (a model) the third.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An idle, running copy of a 0.4.0 database passed for the original of a trial run. | Its first outage ended at the server's start. | It ends at the upgrade. |
+| A trial run, while only brokers of 0.4.0 served the original, got that refused permanently. | They store no commit times, so an outage covered all their service. | An outage begins at the last commit or sweep of the members, which every release does. A trigger records the gap before their first sweep on an unverified server. |
+| All brokers moved to a copy and returned to the running original, and only some refused it. | This was thought to equal a trial run, but the original has a gap in its commits. | A starting broker records an outage if the database was unused for over 1 s. |
+
+Rejected:
+
+- Beginning an outage at the last heartbeat, without the trigger. A broker of 0.4.0 that uses an old copy first would hide its loss.
+- Ending the first outage at the current time, which follows the verification. The backup after a later loss would have the time of the upgrade.
+
+**Cost.** A trial that begins while all of the original's brokers are stopped now gets the original refused permanently, if its state directory is then used there. It equals a move and a return.
+The trigger's function runs only after a gap of 1 s between sweeps.
+
+**What remains.** If brokers of 0.4.0 are the first to return to an outdated database, no gap is recorded where it has no trigger yet or its server's start is verified. Only brokers with the state files then refuse it.
+
+**Tests.** In `WitnessTest`, in the table's order: `recordsLossOfCopyThatStartedBeforeUpgrade`, `recordsNoLossAfterTrialRunWhileOnlyEarlierReleaseServes` and `recordsLossAfterReturnToIdleOriginal`.
+`recordsLossOfCopyThatEarlierReleaseUsedFirst` and `exportsNoTimeOfIdlePeriodThatPrecedesLoss` limit the rules. The earlier tests of trial runs left the original unused, as no running broker does, and now commit or sweep there.

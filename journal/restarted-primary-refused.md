@@ -11,4 +11,8 @@ a broker is paused and the asynchronous standby stops, while another broker star
 of every witness that it lists, and was served with 20 tasks missing. Comparing the server's address was rejected, because a standby can take over its primary's.
 Backup and restore continues.
 
+**Why accepting it would miss a loss.** Copy the primary's files at an instant T. In one history the primary crashes at T. In the other, a new broker confirms tasks on it, and then both fail.
+In both, the files of T start in standby mode at the same address and are promoted. The WAL, settings, replication slots and remaining state files are equal, so any rule gives both one verdict.
+`WitnessTest.refusesEarlierCopyOfPrimaryThatStartedInStandbyMode` is the second history.
+
 **Test.** In `DataLossDetectorTest`, `acceptsPrimaryThatRestartedInStandbyMode` is the expected failure. `refusesAsynchronousPromotionThatAllListedWitnessesAccept` fails with the attempt.

@@ -80,8 +80,18 @@ One broker, one PostgreSQL 15 server with 1 GB of `shared_buffers`, the `peer` w
 
 A waiting task doubled the checkpoints' page accesses, from 33 to 67, because its rows are inserted and deleted. That is the work of storing a backlog, and the built-in store's cost rose as much.
 So with spare capacity, throughput did not fall. At twice the cost, the model of `ThroughputCollapseTest` keeps over half of its load too; its expected failure assumes three times.
-A load above half to two thirds of the database's capacity can still keep a backlog from draining, and no fix was tried for that. Two runs on a saturated machine fell behind before their pause, and so showed nothing.
+A load above half to two thirds of the database's capacity can still keep a backlog from draining. Two runs on a saturated machine fell behind before their pause, and so showed nothing.
 [Bad statistics](postgres-statistics-of-empty-table.md) and [old snapshots](postgres-old-snapshot.md) slowed the store far below its capacity; whether they caused the collapses above is unknown.
+
+A checkpoint interval of 8 s was tried and rejected. One broker served 3,000 tasks/s for 30 s, on a machine with a load average of up to 130, so the CPU times are noisy. One run each.
+
+| Pauses of all queues | Inserts into `fenceq.rows` per task, at 2 s and 8 s | Database's CPU per task (µs), at 2 s and 8 s |
+|---|---|---|
+| None | 1.15, 0.54 | 198, 178 |
+| 3 s in every 7 | 2.87, 1.23 | 158, 108 |
+| One of 20 s | 4.30, 3.50 | 214, 171 |
+
+It halves the inserts for short waits, but a backlog's rows must still reach the table, so the step in cost remains. A takeover would have up to four times as many commits to apply.
 
 ## Beside a plain SQL queue, before 0.4.0
 

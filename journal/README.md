@@ -286,6 +286,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [Settings were accepted but misread](misread-settings.md)
 - [Some refused operator requests had no audit record](unaudited-refusals.md)
 - [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
+- [No critical alert fired while every enqueue failed (partly open)](store-outage-without-alert.md)
 - [Statistics of an empty table stalled all queues](postgres-statistics-of-empty-table.md)
 - [Store addresses of two clusters](addresses-of-two-clusters.md)
 - [The Raft library's buffer pool exhausted the heap](replication-buffer-pool.md)

@@ -348,3 +348,40 @@ tests:
               summary: "A task of queue charges has been ready for more than 5 minutes."
               runbook: docs/runbook.md#fenceqqueuenotdraining
       - {eval_time: 35m, alertname: FenceqQueueNotDraining, exp_alerts: []}
+
+  - interval: 15s
+    input_series:
+      - {series: 'fenceq_store_write_timeouts_total{job="fenceq"}', values: 0+0x20 3+3x20}
+      - {series: 'fenceq_store_write_latency_seconds_count{job="fenceq"}', values: 100+0x41}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: FenceqStoreUnavailable, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FenceqStoreUnavailable
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: critical}
+            exp_annotations:
+              summary: "Every write or every read of the store is failing."
+              runbook: docs/runbook.md#fenceqstoreunavailable
+  - interval: 15s
+    input_series:
+      - {series: 'fenceq_store_write_timeouts_total{job="fenceq"}', values: 0+0x20 3+3x20}
+      - {series: 'fenceq_store_write_latency_seconds_count{job="fenceq"}', values: 100+1x41}
+    alert_rule_test: [{eval_time: 8m, alertname: FenceqStoreUnavailable, exp_alerts: []}]
+  - interval: 15s
+    input_series:
+      - {series: 'fenceq_store_read_timeouts_total{job="fenceq"}', values: 0+0x20 3+3x20}
+      - {series: 'fenceq_store_read_latency_seconds_count{job="fenceq"}', values: 100+0x41}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: FenceqStoreUnavailable, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FenceqStoreUnavailable
+        exp_alerts:
+          - exp_labels: {job: fenceq, severity: critical}
+            exp_annotations:
+              summary: "Every write or every read of the store is failing."
+              runbook: docs/runbook.md#fenceqstoreunavailable
+  - interval: 15s
+    input_series:
+      - {series: 'fenceq_store_read_timeouts_total{job="fenceq"}', values: 0+0x20 3+3x20}
+      - {series: 'fenceq_store_read_latency_seconds_count{job="fenceq"}', values: 100+1x41}
+    alert_rule_test: [{eval_time: 8m, alertname: FenceqStoreUnavailable, exp_alerts: []}]

@@ -17,6 +17,17 @@ groups:
         annotations:
           summary: "No broker is ready."
           runbook: docs/runbook.md#fenceqnobrokerready
+      - alert: FenceqStoreUnavailable
+        expr: >-
+          (sum by (job) (rate(fenceq_store_write_timeouts_total[1m])) > 0
+            unless sum by (job) (rate(fenceq_store_write_latency_seconds_count[1m])) > 0)
+          or (sum by (job) (rate(fenceq_store_read_timeouts_total[1m])) > 0
+            unless sum by (job) (rate(fenceq_store_read_latency_seconds_count[1m])) > 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every write or every read of the store is failing."
+          runbook: docs/runbook.md#fenceqstoreunavailable
       - alert: FenceqShardsUnowned
         expr: fenceq_assigned_shards - fenceq_owned_shards > 0
         for: 1m

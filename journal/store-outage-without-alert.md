@@ -1,0 +1,15 @@
+# No critical alert fired while every enqueue failed (partly open)
+
+Found by an independent tester (a model).
+
+**How it showed.** PostgreSQL's only synchronous standby stopped, or `VACUUM FULL fenceq.rows` waited for a long reader. Every enqueue failed, but the brokers stayed ready.
+
+**Cause.** The critical alert relied on readiness, which needs only heartbeats. Those wait for no standby and read no row table.
+
+**Fix.** `FenceqStoreUnavailable` fires if writes or reads time out and none of that kind is answered. Stopping the heartbeats was rejected, because every shard would move at each such stall.
+
+**What remains.** The cluster's health tests only commits, so it stays `healthy` while only reads fail. No fix was tried, and it has no test.
+
+**Cost.** None.
+
+**Test.** `monitoring/alerts.test.yml`.

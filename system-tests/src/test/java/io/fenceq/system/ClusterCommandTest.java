@@ -79,6 +79,10 @@ class ClusterCommandTest {
         assertOneLineFailure("already running", runProcess(findNode("broker").command()));
         assertStopsNodes(2);
 
+        // Another cluster could now listen on the addresses in cluster.json.
+        Outcome listing = runCommand("queue", "list", "--data-dir=" + directory);
+        assertTrue(listing.output().contains("is not running"), listing.output());
+        assertEquals(6, listing.exitStatus());
         assertOneLineFailure("has 1 store nodes", runCommand("cluster", "up", "--data-dir=" + directory));
         assertEquals(0, runClusterUp().exitStatus());
         assertTrue(sendRequest("POST", "/v1/leases", "{\"queues\":[\"q\"],\"waitMillis\":30000}")

@@ -19,6 +19,7 @@ import io.fenceq.protocol.v1.Response;
 import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -75,16 +76,18 @@ abstract class ApiCommand implements Callable<Integer> {
     public final Integer call() throws IOException {
         checkArgumentEncoding();
         ClientResources resources = ClientPreloader.getResources();
-        var options = connection
+        try (FenceqClient openClient = FenceqClient.connect(connection
                 .createClientOptions()
                 .withResources(resources)
-                .withCallTimeout(Duration.ofMillis(timeoutMillis));
-        try (FenceqClient openClient = FenceqClient.connect(options)) {
+                .withCallTimeout(Duration.ofMillis(timeoutMillis)))) {
             client = openClient;
             return runCommand().code;
         } catch (FenceqException failure) {
             printNote(Failures.ERROR_PREFIX + failure.getMessage());
             return ExitStatus.findForFailure(failure).code;
+        } catch (ConnectException failure) {
+            printNote(Failures.ERROR_PREFIX + failure.getMessage());
+            return ExitStatus.UNAVAILABLE.code;
         } finally {
             getOutput().flush();
         }

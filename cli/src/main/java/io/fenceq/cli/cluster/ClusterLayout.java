@@ -1,5 +1,6 @@
 package io.fenceq.cli.cluster;
 
+import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.transport.LoopbackPorts;
@@ -80,17 +81,13 @@ public final class ClusterLayout {
         return nodes;
     }
 
-    public static Path getPidFile(Path dataDirectory, String nodeName) {
-        return dataDirectory.resolve(nodeName + ".pid");
-    }
-
     private static String getLogFile(Path dataDirectory, String nodeName) {
         return dataDirectory.resolve(nodeName + ".log").toString();
     }
 
     private static List<String> createCommand(List<String> javaCommand, Path dataDirectory, String role, String name) {
         List<String> command = new ArrayList<>(javaCommand);
-        command.addAll(List.of(role, "--name=" + name, "--pid-file=" + getPidFile(dataDirectory, name)));
+        command.addAll(List.of(role, "--name=" + name, "--pid-file=" + ClusterFile.getPidFile(dataDirectory, name)));
         return command;
     }
 

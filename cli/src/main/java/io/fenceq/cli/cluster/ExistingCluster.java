@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
-import io.fenceq.cli.node.PidFile;
+import io.fenceq.cli.cluster.files.PidFile;
 import io.fenceq.store.raft.StoreNodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,7 +82,7 @@ public final class ExistingCluster {
     private static List<ProcessHandle> findProcesses(Path dataDirectory, List<ClusterNode> nodes) throws IOException {
         List<ProcessHandle> processes = new ArrayList<>();
         for (ClusterNode node : nodes) {
-            PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, node.name()))
+            PidFile.findProcess(ClusterFile.getPidFile(dataDirectory, node.name()))
                     .ifPresent(processes::add);
         }
         return processes;

@@ -53,7 +53,9 @@ public final class ConnectionOptions {
             return List.of(Objects.requireNonNullElse(findVariable("FENCEQ_ADDRESS"), DEFAULT_ADDRESS)
                     .split("\\s*,\\s*"));
         }
-        return readLocalNodes().stream()
+        List<ClusterNode> nodes = readLocalNodes();
+        ClusterFile.checkIsRunning(dataDirectory, nodes);
+        return nodes.stream()
                 .map(ClusterNode::httpAddress)
                 .filter(Objects::nonNull)
                 .toList();

@@ -1,5 +1,6 @@
 package io.fenceq.cli.node;
 
+import io.fenceq.cli.cluster.files.PidFile;
 import io.fenceq.cli.output.Failures;
 import java.io.IOException;
 import java.lang.ref.Reference;

@@ -3,10 +3,10 @@ package io.fenceq.tools.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import io.fenceq.cli.cluster.ClusterLayout;
+import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
+import io.fenceq.cli.cluster.files.PidFile;
 import io.fenceq.cli.connection.ConnectionOptions;
-import io.fenceq.cli.node.PidFile;
 import io.fenceq.tools.run.ReportOptions;
 import io.fenceq.tools.run.WorkloadOptions;
 import io.fenceq.verification.load.LoadRun;
@@ -134,7 +134,7 @@ public final class BenchCommand implements Callable<Integer> {
                 "bench requires --address or --data-dir; it ignores FENCEQ_ADDRESS, so that no load is accidental");
         List<Long> pids = new ArrayList<>();
         for (ClusterNode node : connection.readLocalNodes()) {
-            PidFile.findProcess(ClusterLayout.getPidFile(Objects.requireNonNull(connection.dataDirectory), node.name()))
+            PidFile.findProcess(ClusterFile.getPidFile(Objects.requireNonNull(connection.dataDirectory), node.name()))
                     .ifPresent(process -> pids.add(process.pid()));
         }
         return new RunOptions(

@@ -3,12 +3,11 @@ package io.fenceq.tools.bench;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.fenceq.cli.cluster.ClusterLayout;
 import io.fenceq.cli.cluster.SettlementCheck;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.cli.cluster.files.LocalSecurity;
-import io.fenceq.cli.node.PidFile;
+import io.fenceq.cli.cluster.files.PidFile;
 import io.fenceq.client.ClientSecurity;
 import io.fenceq.verification.stress.StressedCluster;
 import java.io.File;
@@ -34,6 +33,7 @@ final class RunningCluster implements StressedCluster {
                         () -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
         checkArgument(
                 !LocalSecurity.isSecure(cluster.nodes()), "this benchmark needs a cluster without TLS and tokens");
+        ClusterFile.checkIsRunning(dataDirectory, cluster.nodes());
     }
 
     @Override
@@ -77,7 +77,7 @@ final class RunningCluster implements StressedCluster {
     void restartBrokers(List<ClusterNode> killedBrokers) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + RESTART_TIMEOUT.toNanos();
         for (ClusterNode broker : killedBrokers) {
-            while (PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, broker.name()))
+            while (PidFile.findProcess(ClusterFile.getPidFile(dataDirectory, broker.name()))
                     .isPresent()) {
                 pauseBeforeRetry(deadlineNanos, broker.name() + " has not exited");
             }
@@ -104,7 +104,7 @@ final class RunningCluster implements StressedCluster {
     }
 
     private ProcessHandle findProcess(String name) throws IOException {
-        return PidFile.findProcess(ClusterLayout.getPidFile(dataDirectory, name))
+        return PidFile.findProcess(ClusterFile.getPidFile(dataDirectory, name))
                 .orElseThrow(() -> new IOException(name + " is not running; the logs are in " + dataDirectory));
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceq.transport.DurableFiles;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,6 +43,18 @@ public record ClusterFile(int formatVersion, boolean isInitialized, List<Cluster
     public void writeTo(Path dataDirectory) throws IOException {
         DurableFiles.replaceFile(
                 getPath(dataDirectory), JSON.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    }
+
+    public static Path getPidFile(Path dataDirectory, String nodeName) {
+        return dataDirectory.resolve(nodeName + ".pid");
+    }
+
+    /** Another cluster may listen on the addresses of a stopped one. */
+    public static void checkIsRunning(Path dataDirectory, List<ClusterNode> nodes) throws IOException {
+        for (ClusterNode node : nodes) {
+            if (PidFile.findProcess(getPidFile(dataDirectory, node.name())).isPresent()) return;
+        }
+        throw new ConnectException("the cluster in --data-dir " + dataDirectory + " is not running");
     }
 
     public List<ClusterNode> findNodes(String role) {

@@ -1,4 +1,4 @@
-package io.fenceq.cli.node;
+package io.fenceq.cli.cluster.files;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -20,7 +20,7 @@ public final class PidFile {
     private PidFile() {}
 
     /** Claims {@code path} for this process until the returned channel is closed. */
-    static FileChannel claimFile(Path path) throws IOException {
+    public static FileChannel claimFile(Path path) throws IOException {
         FileChannel channel = FileChannel.open(path, CREATE, WRITE);
         // findProcess() locks the file for a moment, so wait for the lock unless a process is known to hold it.
         Optional<ProcessHandle> holder = findProcess(path);

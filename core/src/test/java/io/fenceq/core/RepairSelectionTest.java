@@ -15,6 +15,7 @@ import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +68,23 @@ class RepairSelectionTest {
                 repairAll(
                         CANCEL + "state: WAITING ordering_key: 'a' page_size: 1",
                         () -> broker.enqueueTasks("q", "a", "later")));
+    }
+
+    @Test
+    void reportsSelectedSuccessorsOfACancellationAsCancelled() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "a-1", "a-2", "a-3", "a-4");
+
+        Response page =
+                broker.call("repair_tasks {queue: 'q' state: WAITING action: CANCEL successors: CANCEL_SUCCESSORS}");
+
+        assertEquals(
+                Stream.of("a-2", "a-3", "a-4")
+                        .map(taskKey -> RepairResult.newBuilder()
+                                .setTask(broker.getTask("q", taskKey))
+                                .build())
+                        .toList(),
+                page.getRepairTasks().getResultsList());
     }
 
     @Test

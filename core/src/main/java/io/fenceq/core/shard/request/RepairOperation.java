@@ -55,6 +55,10 @@ final class RepairOperation extends TaskKeyOperation {
             return;
         }
         if (!checkCurrentStep(task)) return;
+        if (isCancelledWithPredecessor(task)) {
+            replyWithStatus(partition, task);
+            return;
+        }
         String conflict = findConflict(task);
         if (conflict != null) {
             failAfterCommit(
@@ -84,7 +88,19 @@ final class RepairOperation extends TaskKeyOperation {
                 if (!cancelTask(task)) return;
             }
         }
-        if (isWaiting()) return;
+        if (!isWaiting()) replyWithStatus(partition, task);
+    }
+
+    /** A filter on waiting tasks, which sets no expectedState, also selects the successors that its first repair cancels. */
+    private boolean isCancelledWithPredecessor(TaskRow task) {
+        return request.hasSelection()
+                && !repair.hasExpectedState()
+                && repair.getSuccessors() == SuccessorAction.CANCEL_SUCCESSORS
+                && task.getState() == TaskState.CANCELLED
+                && repair.getExpectedTaskId() == task.record.taskId;
+    }
+
+    private void replyWithStatus(QueuePartition partition, TaskRow task) {
         replyAfterCommit(
                 Response.newBuilder().setRepairTask(TaskViews.createStatus(this, task, partition, taskKey, stepKey)));
     }

@@ -44,6 +44,7 @@ export class Attempt {
   private leaseDeadlineMillis = -Infinity;
   /** When the wait for a slot, or the handler, times out. */
   private stateDeadlineMillis = 0;
+  private isHandlerStarted = false;
   private isSuperseded = false;
   private isTimedOut = false;
   /** The slot in the session's lease table, while the lease thread may extend the lease. */
@@ -157,6 +158,8 @@ export class Attempt {
     } else if (this.isTimedOut) {
       const error = `the handler exceeded attemptTimeoutMillis=${this.session.settings.attemptTimeoutMillis}`;
       this.report(createFailure(error));
+    } else if (!this.isHandlerStarted) {
+      this.release();
     } else if (wasCancelled) {
       this.report(createRelease());
     } else {
@@ -171,6 +174,7 @@ export class Attempt {
     const nowMillis = getTimeMillis();
     if (this.session.isStopping || nowMillis >= this.refreshLeaseDeadline()) this.cancelHandler();
     if (!this.cancellation) throw new Error("the attempt was cancelled before its handler started");
+    this.isHandlerStarted = true;
     this.stateDeadlineMillis = nowMillis + this.session.settings.attemptTimeoutMillis;
     this.session.scheduleTimer(this.stateDeadlineMillis);
     this.publishLease();
@@ -182,10 +186,12 @@ export class Attempt {
     const deadlineMillis = this.refreshLeaseDeadline();
     this.tableOffset ??= leaseTable.allocateSlot();
     if (this.tableOffset === undefined) return;
-    const hasStarted = this.state === "RUNNING" && this.stateDeadlineMillis !== Infinity;
-    const timeoutMillis = hasStarted ? this.stateDeadlineMillis : getTimeMillis() + settings.attemptTimeoutMillis;
+    const timeoutMillis = this.isHandlerStarted
+      ? this.stateDeadlineMillis
+      : getTimeMillis() + settings.attemptTimeoutMillis;
     const { receipt, leaseMillis } = this;
-    leaseTable.writeLease(this.tableOffset, { receipt, leaseMillis, deadlineMillis, timeoutMillis });
+    const isUndelivered = !this.isHandlerStarted;
+    leaseTable.writeLease(this.tableOffset, { receipt, leaseMillis, deadlineMillis, timeoutMillis, isUndelivered });
   }
 
   private unpublishLease(): void {
@@ -223,7 +229,8 @@ export class Attempt {
 
   private sendExtension(): void {
     const returnTask = this.state === "CONFIRMING" && !this.leasedTask;
-    this.send({ id: 0, extendLease: { receipt: this.receipt, returnTask } });
+    const undelivered = this.state === "CONFIRMING" && !returnTask ? true : undefined;
+    this.send({ id: 0, extendLease: { receipt: this.receipt, returnTask, undelivered } });
   }
 
   private send(request: Request): void {

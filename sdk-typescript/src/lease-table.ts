@@ -5,6 +5,8 @@ export interface Lease {
   readonly deadlineMillis: number;
   /** The lease is not extended after this time. */
   readonly timeoutMillis: number;
+  /** The task's handler has not started. */
+  readonly isUndelivered: boolean;
 }
 
 const MAX_RECEIPT_BYTES = 208;
@@ -14,6 +16,7 @@ const SLOT_BYTES = 48 + MAX_RECEIPT_BYTES;
 const VERSION = 0;
 const EXTENSION_VERSION = 4;
 const RECEIPT_LENGTH = 8;
+const IS_UNDELIVERED = 12;
 const LEASE_MILLIS = 16;
 const DEADLINE = 24;
 const TIMEOUT = 32;
@@ -57,6 +60,7 @@ export class LeaseTable {
     Atomics.add(this.integers, (offset + VERSION) >> 2, 1);
     const length = this.bytes.write(lease.receipt, offset + RECEIPT, MAX_RECEIPT_BYTES, "latin1");
     this.integers[(offset + RECEIPT_LENGTH) >> 2] = length;
+    this.integers[(offset + IS_UNDELIVERED) >> 2] = lease.isUndelivered ? 1 : 0;
     this.times[(offset + LEASE_MILLIS) >> 3] = lease.leaseMillis;
     this.times[(offset + DEADLINE) >> 3] = lease.deadlineMillis;
     this.times[(offset + TIMEOUT) >> 3] = lease.timeoutMillis;
@@ -70,7 +74,9 @@ export class LeaseTable {
   }
 
   /** For the lease thread: lists the leases in their last third. The worker's thread extends them at their half. */
-  *listOverdueLeases(nowMillis: number): Generator<{ offset: number; version: number; receipt: string }> {
+  *listOverdueLeases(
+    nowMillis: number,
+  ): Generator<{ offset: number; version: number; receipt: string; isUndelivered: boolean }> {
     for (let offset = 0; offset < this.bytes.length; offset += SLOT_BYTES) {
       const version = this.getVersion(offset);
       if (version === 0) return;
@@ -78,7 +84,8 @@ export class LeaseTable {
       if (nowMillis < dueMillis || nowMillis >= this.times[(offset + TIMEOUT) >> 3]) continue;
       const start = offset + RECEIPT;
       const receipt = this.bytes.toString("latin1", start, start + this.integers[(offset + RECEIPT_LENGTH) >> 2]);
-      if (version % 2 === 0 && version === this.getVersion(offset)) yield { offset, version, receipt };
+      const isUndelivered = this.integers[(offset + IS_UNDELIVERED) >> 2] === 1;
+      if (version % 2 === 0 && version === this.getVersion(offset)) yield { offset, version, receipt, isUndelivered };
     }
   }
 

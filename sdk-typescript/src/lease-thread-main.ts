@@ -27,10 +27,10 @@ class LeaseExtender {
 
   extendOverdueLeases(): void {
     const nowMillis = Math.floor(getTimeMillis() + this.clockOffsetMillis);
-    for (const { offset, version, receipt } of this.table.listOverdueLeases(nowMillis)) {
+    for (const { offset, version, receipt, isUndelivered } of this.table.listOverdueLeases(nowMillis)) {
       if (this.handledVersionsByOffset.get(offset) === version) continue;
       this.handledVersionsByOffset.set(offset, version);
-      this.producer.call("extendLease", { receipt }).then(
+      this.producer.call("extendLease", { receipt, undelivered: isUndelivered || undefined }).then(
         ({ extendLease }) => {
           this.table.recordExtension(offset, version, nowMillis + (extendLease?.leaseMillis ?? 0));
           this.handledVersionsByOffset.delete(offset);

@@ -190,6 +190,14 @@ test("a shutdown releases the tasks whose handlers wait for a blocked event loop
   session.shutdown();
   await brokers.advanceTime(500);
   assert.deepEqual([handler.mock.callCount(), stream.requests.filter((request) => request.releaseTask).length], [1, 2]);
+  assert.equal(stream.requests.filter((request) => request.releaseTask?.undelivered).length, 2);
+});
+
+test("the lease of a late push is extended as undelivered", async (context) => {
+  const { brokers, stream } = await startWorker(context);
+  stream.deliver({ tasks: [{ taskId: "1", leaseMillis: 9_000, workerDeadlineMillis: 0 }] });
+  await brokers.advanceTime();
+  assert.ok(stream.requests[0].extendLease.undelivered);
 });
 
 for (const isCommitted of [true, false]) {

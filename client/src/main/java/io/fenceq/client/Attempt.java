@@ -145,6 +145,8 @@ final class Attempt {
         } else if (isTimedOut) {
             String error = "the handler exceeded attemptTimeout=" + session.options.getAttemptTimeout();
             report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
+        } else if (cause instanceof BlockingHandlerAdapter.NotStartedException) {
+            release();
         } else if (task.isCancelled()) {
             report(Request.newBuilder().setReleaseTask(ReleaseTaskRequest.newBuilder()));
         } else {
@@ -214,10 +216,12 @@ final class Attempt {
     }
 
     private void sendExtension() {
-        boolean isClaim = state == State.CONFIRMING && leasedTask == null;
-        send(Request.newBuilder()
-                .setExtendLease(
-                        ExtendLeaseRequest.newBuilder().setReceipt(receipt).setReturnTask(isClaim)));
+        var extension = ExtendLeaseRequest.newBuilder().setReceipt(receipt);
+        if (state == State.CONFIRMING) {
+            if (leasedTask == null) extension.setReturnTask(true);
+            else extension.setUndelivered(true);
+        }
+        send(Request.newBuilder().setExtendLease(extension));
     }
 
     private void send(Request.Builder request) {

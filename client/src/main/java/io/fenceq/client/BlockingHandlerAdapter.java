@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link TaskHandler} on a thread pool, and interrupts it when its task is cancelled. */
 final class BlockingHandlerAdapter implements AsyncTaskHandler {
+    /** The task was cancelled before a thread called its handler. */
+    static final class NotStartedException extends CancellationException {
+        private static final long serialVersionUID = 1;
+    }
+
     private static final ThreadLocal<FenceqClient> CURRENT_CLIENT = new ThreadLocal<>();
 
     private final FenceqClient client;
@@ -42,7 +47,7 @@ final class BlockingHandlerAdapter implements AsyncTaskHandler {
         var result = new CompletableFuture<@Nullable Void>();
         executor.execute(() -> {
             call.run();
-            Throwable cause = isStarted.get() ? failure.get() : new CancellationException("the handler never started");
+            Throwable cause = isStarted.get() ? failure.get() : new NotStartedException();
             if (cause == null) {
                 result.complete(null);
             } else {

@@ -425,6 +425,25 @@ class WorkerSessionTest {
     }
 
     @Test
+    void extendsLeaseOfLatePushAsUndelivered() {
+        getStream()
+                .deliver(ServerFrame.newBuilder()
+                        .addTasks(createTask(1).setWorkerDeadlineMillis(environment.getTimeMillis())));
+
+        assertTrue(getStream().takeRequest().getExtendLease().getUndelivered());
+    }
+
+    @Test
+    void releasesTaskAsUndeliveredIfItsHandlerNeverStarted() {
+        push(1);
+        calls.get(0).task().cancel();
+        calls.get(0).result().completeExceptionally(new BlockingHandlerAdapter.NotStartedException());
+        environment.advance(0);
+
+        assertTrue(getStream().takeRequest().getReleaseTask().getUndelivered());
+    }
+
+    @Test
     void releasesTaskWhoseClaimsNeverReturn() {
         sendNotice(1);
         for (int count = 0; count < 3; count++) {

@@ -143,6 +143,18 @@ class LateCopyTest {
     }
 
     @Test
+    void undeliveredTaskRegainsItsLeaseOnlyWithoutAPause() {
+        LeasedTask task = broker.leaseTask("payout");
+        String extension = "extend_lease {receipt: '" + task.getReceipt() + "' undelivered: true}";
+        broker.advanceMillis(2_000);
+        assertFalse(broker.call(extension).getExtendLease().hasTask());
+        broker.advanceMillis(2_000);
+        broker.call("update_queue {queue: 'payouts' settings {paused: true}}");
+
+        broker.assertFails(STALE_ATTEMPT, extension);
+    }
+
+    @Test
     void changeWithAnotherTimeoutIsACopy() {
         String resumption = "update_queue {queue: 'payouts' request_id: 'first' settings {paused: false}}";
         broker.call("timeout_millis: 5000 " + resumption);

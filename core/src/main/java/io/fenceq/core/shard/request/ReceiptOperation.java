@@ -212,17 +212,16 @@ final class ReceiptOperation extends RequestOperation {
     }
 
     private void extendLease(TaskRow task, ExtendLeaseRequest extension) {
-        if (extension.getReturnTask()) {
-            if (!checkHandOut(task)) return;
-            requireBody(task);
-        }
+        boolean isHandOut = extension.getReturnTask() || extension.getUndelivered();
+        if (isHandOut && !checkHandOut(task)) return;
+        if (extension.getReturnTask()) requireBody(task);
         if (isWaiting()) return;
-        if (!extension.getReturnTask()) shard.lifecycle.setAttemptConfirmed(task, true);
+        if (!isHandOut) shard.lifecycle.setAttemptConfirmed(task, true);
         long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
         if (allowsShortening(extension))
             shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension.getRequestIdBytes()));
         // A hand-out needs its lease even if it is a copy that replaceLease ignores.
-        if (!allowsShortening(extension) || extension.getReturnTask()) shard.lifecycle.extendLease(task, leaseMillis);
+        if (!allowsShortening(extension) || isHandOut) shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.formatReceipt())
                 .setLeaseMillis(leaseMillis);

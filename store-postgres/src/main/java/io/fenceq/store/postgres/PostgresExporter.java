@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** Exports all shards in one read-only transaction: their row tables, overlaid with their logged commits. */
 public final class PostgresExporter implements StoreExporter {
-    /** A row can be as large as a task. */
-    private static final int FETCH_ROW_COUNT = 128;
+    private static final int MAX_FETCH_ROW_COUNT = 128;
+    private static final int MAX_FETCH_BYTES = 8 << 20;
 
     private static final String READ_START_MICROS =
             "SELECT (1e6 * extract(epoch FROM pg_postmaster_start_time()))::bigint";
@@ -70,18 +70,23 @@ public final class PostgresExporter implements StoreExporter {
     public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException {
         try {
             LeaseRecord lease;
-            try (ResultSet row = openCursor("SELECT * FROM fenceq.leases WHERE shard = ?", shard)) {
+            try (ResultSet row = openCursor("SELECT * FROM fenceq.leases WHERE shard = ?", shard, 1)) {
                 row.next();
                 lease = CommitWriter.readLease(row);
             }
             NavigableMap<byte[], RowChange> changesByKey = RowChange.createIndex();
-            try (ResultSet row =
-                    openCursor("SELECT mutations FROM fenceq.commits WHERE shard = ? ORDER BY sequence", shard)) {
+            try (ResultSet row = openCursor(
+                    "SELECT mutations FROM fenceq.commits WHERE shard = ? ORDER BY sequence",
+                    shard,
+                    computeFetchRowCount("fenceq.commits", "mutations", shard))) {
                 while (row.next()) RowChange.readMutations(row.getBytes(1), firstByte -> true, changesByKey::put);
             }
             for (RowTable table : RowTable.values()) {
                 String sql = "SELECT key, value, coalesce(expires_at_millis, %s) FROM %s WHERE shard = ?";
-                try (ResultSet row = openCursor(sql.formatted(Mutations.NEVER_EXPIRES, table.qualifiedName), shard)) {
+                try (ResultSet row = openCursor(
+                        sql.formatted(Mutations.NEVER_EXPIRES, table.qualifiedName),
+                        shard,
+                        computeFetchRowCount(table.qualifiedName, "value", shard))) {
                     while (row.next()) {
                         byte[] key = row.getBytes(1);
                         if (changesByKey.containsKey(key)
@@ -132,10 +137,19 @@ public final class PostgresExporter implements StoreExporter {
         if (chunk.getByteCount() >= CHUNK_BYTES) consumer.acceptChunk(chunk.build());
     }
 
-    private ResultSet openCursor(String sql, int shard) throws SQLException {
+    /** The driver buffers a whole fetch, and a value can be as large as a task. octet_length reads no TOAST data. */
+    int computeFetchRowCount(String table, String column, int shard) throws SQLException {
+        String sql = "SELECT greatest(1, max(octet_length(%s))) FROM %s WHERE shard = ?";
+        try (ResultSet row = openCursor(sql.formatted(column, table), shard, 1)) {
+            row.next();
+            return Math.max(1, Math.min(MAX_FETCH_ROW_COUNT, MAX_FETCH_BYTES / row.getInt(1)));
+        }
+    }
+
+    private ResultSet openCursor(String sql, int shard, int fetchRowCount) throws SQLException {
         PreparedStatement statement = connection.prepareStatement(sql);
         statement.closeOnCompletion();
-        statement.setFetchSize(FETCH_ROW_COUNT);
+        statement.setFetchSize(fetchRowCount);
         statement.setInt(1, shard);
         return statement.executeQuery();
     }

@@ -1,5 +1,7 @@
 package io.fenceq.store.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.testing.BlockingStore;
@@ -43,6 +45,23 @@ class PostgresStoreConformanceTest extends StoreConformanceSuite {
         try (var store = new BlockingStore(connect(), getStoreThread())) {
             new ExporterConformance(store)
                     .checkExportsOneState(() -> new PostgresExporter(DatabaseUrl.parse(server.getUrl("postgres"))));
+        }
+    }
+
+    @Test
+    void limitsTheExportsFetchSizeByTheShardsLargestValue() throws Exception {
+        new BlockingStore(connect(), getStoreThread()).close();
+        DatabaseUrl url = DatabaseUrl.parse(server.getUrl("postgres"));
+        try (var connection = Session.openConfiguredConnection(url);
+                var statement = connection.createStatement()) {
+            statement.execute("""
+                    CREATE TABLE public.samples AS SELECT shard, repeat('x', byte_count)::bytea AS value
+                    FROM (VALUES (1, 10), (2, 10), (2, 1 << 20), (3, 9 << 20)) AS sizes (shard, byte_count)""");
+        }
+        try (var exporter = new PostgresExporter(url)) {
+            int[] expectedRowCounts = {128, 128, 8, 1};
+            for (int shard = 0; shard < expectedRowCounts.length; shard++)
+                assertEquals(expectedRowCounts[shard], exporter.computeFetchRowCount("public.samples", "value", shard));
         }
     }
 

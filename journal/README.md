@@ -262,7 +262,8 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [Headers in a Map were dropped](typescript-map-headers.md)
 - [Health and reflection calls had no timeout](health-call-timeouts.md)
 - [In a backlog, messages per task grew with the number of brokers](announcements-grow-with-brokers.md)
-- [Large payloads are not delivered over a slow link from the store (open)](large-reads-on-slow-store-link.md)
+- [Large payloads were not delivered over a slow link from the store](large-reads-on-slow-store-link.md)
+- [A large commit on a slow link removed its broker](large-commit-delays-heartbeats.md)
 - [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
 - [Long names were listed out of order](long-names-listed-out-of-order.md)
 - [Metrics omitted evicted partitions](metrics-omit-evicted-partitions.md)

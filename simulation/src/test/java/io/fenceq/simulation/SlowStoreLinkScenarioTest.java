@@ -8,7 +8,6 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.simulation.runtime.SimulatedStore;
 import io.fenceq.store.ReadOperation;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -27,8 +26,8 @@ class SlowStoreLinkScenarioTest {
     }
 
     @Test
-    void knownIssueDeliversLargePayloadsToManyPollers() {
-        KnownIssue.expectFailure("received tasks", () -> assertBacklogIsDelivered(12));
+    void deliversLargePayloadsToManyPollers() {
+        assertBacklogIsDelivered(12);
     }
 
     private void assertBacklogIsDelivered(int pollerCount) {

@@ -46,11 +46,13 @@ final class RequestPipeline<O, R> {
      *
      * @param indefiniteResult the result that says nothing about its operation
      * @param isWrite whether the requests are writes, which the store normally answers in the order in which they were sent
+     * @param hasLargeResults whether a few results can occupy a slow link for seconds, and delay those of other pipelines
      */
     record Kind(
             Class<?> indefiniteResult,
             long minDeadlineNanos,
             boolean isWrite,
+            boolean hasLargeResults,
             int maxRequestBytes,
             Counter requestCounter,
             Counter timeoutCounter,
@@ -114,6 +116,10 @@ final class RequestPipeline<O, R> {
     private long sentCount;
     // The size of the requests that have ended without a definite result since the last such result.
     private long timedOutBytes;
+
+    // With large results, the limit on the requests in flight and stalled. Each punctual result raises it.
+    // Any other sets it to 1, so that no retry is queued behind its own first copy.
+    private long largeResultLimit = 2;
 
     private long lateLatencyNanos;
     // Whether operations did not fit into the last request.
@@ -207,6 +213,7 @@ final class RequestPipeline<O, R> {
      * One stalled request may just be lost. See journal/scale.md.
      */
     private boolean isStoreSaturated() {
+        if (kind.hasLargeResults() && inFlight.size() + stalled.size() >= largeResultLimit) return true;
         if (stalled.size() < 2) return false;
         long stalledBytes =
                 stalled.stream().mapToLong(request -> request.byteCount).sum();
@@ -257,6 +264,8 @@ final class RequestPipeline<O, R> {
             else request.handlers.get(i).onResult(results.get(i));
         }
         timedOutBytes = isDefinite ? 0 : timedOutBytes + request.byteCount;
+        if (kind.hasLargeResults())
+            largeResultLimit = isDefinite && inFlight.contains(request) ? largeResultLimit + 1 : 1;
         // An indefinite request stays in flight until its deadline, so a store that fails at once is retried with
         // backoff.
         if (isDefinite) recordSuccess(request);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReader extends RequestPipeline.Source<ReadOperation, ReadResult> {
     private static final int MAX_BYTES_PER_SCAN = 1 << 20;
     private static final int MAX_BYTES_PER_KEY_READ = 8 << 10;
+    private static final int LARGE_ROW_BYTES = 128 << 10;
 
     /** A short row costs the store as much time as a row of this size. */
     private static final int MIN_ROW_BYTES = 128;
@@ -29,6 +30,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
     private final Tenure tenure;
     private final RequestPipeline<ReadOperation, ReadResult> pipeline;
     private final @Nullable ShardReader archiveReader;
+    private final @Nullable ShardReader largeRowReader;
     private final ArrayDeque<Read> unsent = new ArrayDeque<>();
     private @Nullable KeyRead openKeyRead;
     private boolean isClosed;
@@ -37,23 +39,30 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         this(
                 pipelines.getReadPipeline(tenure.getShard()),
                 tenure,
-                new ShardReader(pipelines.getArchiveScanPipeline(tenure.getShard()), tenure, null));
+                new ShardReader(pipelines.getArchiveScanPipeline(tenure.getShard()), tenure, null, null),
+                new ShardReader(pipelines.getLargeRowPipeline(tenure.getShard()), tenure, null, null));
     }
 
     private ShardReader(
-            RequestPipeline<ReadOperation, ReadResult> pipeline, Tenure tenure, @Nullable ShardReader archiveReader) {
+            RequestPipeline<ReadOperation, ReadResult> pipeline,
+            Tenure tenure,
+            @Nullable ShardReader archiveReader,
+            @Nullable ShardReader largeRowReader) {
         this.tenure = tenure;
         this.pipeline = pipeline;
         this.archiveReader = archiveReader;
+        this.largeRowReader = largeRowReader;
     }
 
     /**
-     * Reads one row, in one operation with the other keys that are requested before the next store request.
+     * Reads one row. Small rows that are requested before the next store request share one operation.
      *
      * @return the action that cancels the read
      */
     @CanIgnoreReturnValue
     public Runnable readRow(byte[] key, int expectedBytes, ValueCallback callback) {
+        if (largeRowReader != null && expectedBytes >= LARGE_ROW_BYTES)
+            return largeRowReader.readRow(key, expectedBytes, callback);
         KeyRead read = openKeyRead;
         if (read == null || read.expectedBytes >= MAX_BYTES_PER_KEY_READ) {
             read = new KeyRead();
@@ -97,6 +106,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         isClosed = true;
         unsent.clear();
         if (archiveReader != null) archiveReader.close();
+        if (largeRowReader != null) largeRowReader.close();
     }
 
     @Override

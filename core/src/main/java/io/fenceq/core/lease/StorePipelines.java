@@ -14,7 +14,7 @@ import io.fenceq.store.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One write pipeline and two read pipelines per store group. */
+/** One write pipeline and three read pipelines per store group. */
 public final class StorePipelines {
     private static final long MIN_WRITE_DEADLINE_NANOS = 2 * MILLISECOND;
     // Read latency has two modes, cache and disk, so twice the median would often be premature.
@@ -35,6 +35,9 @@ public final class StorePipelines {
     /** A scan of archived keys can read hundreds of files, for which the look-ups of enqueues must not wait. */
     private final List<RequestPipeline<ReadOperation, ReadResult>> archiveScans = new ArrayList<>();
 
+    /** On a slow link, large rows are read one at a time, and other reads must not wait for all of them. */
+    private final List<RequestPipeline<ReadOperation, ReadResult>> largeRowReads = new ArrayList<>();
+
     public StorePipelines(Context context, Store store, int ownerThreadCount) {
         this.ownerThreadCount = ownerThreadCount;
         this.store = store;
@@ -46,25 +49,32 @@ public final class StorePipelines {
                     new RequestPipeline.Kind(
                             WriteResult.Unknown.class,
                             MIN_WRITE_DEADLINE_NANOS,
-                            true,
+                            /* isWrite= */ true,
+                            /* hasLargeResults= */ false,
                             Integer.MAX_VALUE,
                             Counter.STORE_WRITES,
                             Counter.STORE_WRITE_TIMEOUTS,
                             Latency.STORE_WRITE)));
-            for (var pipelines : List.of(reads, archiveScans)) {
-                pipelines.add(new RequestPipeline<>(
-                        context,
-                        (operations, callback) -> store.read(group, operations, callback),
-                        new RequestPipeline.Kind(
-                                ReadResult.Unavailable.class,
-                                MIN_READ_DEADLINE_NANOS,
-                                false,
-                                MAX_READ_REQUEST_BYTES,
-                                Counter.STORE_READS,
-                                Counter.STORE_READ_TIMEOUTS,
-                                Latency.STORE_READ)));
-            }
+            reads.add(createReadPipeline(context, group, /* hasLargeResults= */ false));
+            archiveScans.add(createReadPipeline(context, group, /* hasLargeResults= */ false));
+            largeRowReads.add(createReadPipeline(context, group, /* hasLargeResults= */ true));
         }
+    }
+
+    private RequestPipeline<ReadOperation, ReadResult> createReadPipeline(
+            Context context, int group, boolean hasLargeResults) {
+        return new RequestPipeline<>(
+                context,
+                (operations, callback) -> store.read(group, operations, callback),
+                new RequestPipeline.Kind(
+                        ReadResult.Unavailable.class,
+                        MIN_READ_DEADLINE_NANOS,
+                        /* isWrite= */ false,
+                        hasLargeResults,
+                        MAX_READ_REQUEST_BYTES,
+                        Counter.STORE_READS,
+                        Counter.STORE_READ_TIMEOUTS,
+                        Latency.STORE_READ));
     }
 
     /** A write leaves when a read is answered, so an enqueue waits for the pacing of only one of its two requests. */
@@ -79,6 +89,7 @@ public final class StorePipelines {
             else write.flush(read.isIdle() ? 0 : intervalNanos);
             read.flush(0);
             archiveScans.get(group).flushWithoutPacing();
+            largeRowReads.get(group).flushWithoutPacing();
         }
     }
 
@@ -101,6 +112,10 @@ public final class StorePipelines {
 
     RequestPipeline<ReadOperation, ReadResult> getArchiveScanPipeline(int shard) {
         return archiveScans.get(store.getLayout().getGroup(shard));
+    }
+
+    RequestPipeline<ReadOperation, ReadResult> getLargeRowPipeline(int shard) {
+        return largeRowReads.get(store.getLayout().getGroup(shard));
     }
 
     RequestPipeline<ReadOperation, ReadResult> getReadPipeline(int shard) {

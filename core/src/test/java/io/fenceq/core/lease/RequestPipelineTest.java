@@ -114,6 +114,7 @@ class RequestPipelineTest {
                         Void.class,
                         2 * MILLISECOND,
                         isWrite,
+                        /* hasLargeResults= */ false,
                         maxRequestBytes,
                         CoreMetrics.Counter.STORE_WRITES,
                         CoreMetrics.Counter.STORE_WRITE_TIMEOUTS,

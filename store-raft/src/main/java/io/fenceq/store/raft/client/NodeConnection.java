@@ -36,6 +36,9 @@ final class NodeConnection implements ConnectionListener {
     /** Replaces a connection that TCP would retransmit on for minutes. Failover does not wait for this timeout. */
     private static final long SILENCE_TIMEOUT_MILLIS = 4_000;
 
+    /** A longer gap between the bytes of one frame is a silence, not a slow link. */
+    private static final long MAX_BYTE_GAP_MILLIS = 300;
+
     interface Listener {
         void onStateChange();
 
@@ -61,6 +64,8 @@ final class NodeConnection implements ConnectionListener {
     private boolean isLocal;
     private String condition = "connecting";
     private long idleMillis = RECONNECT_DELAY_MILLIS;
+    private boolean isInFrame;
+    private int frameTickCount;
 
     NodeConnection(
             EventLoop eventLoop, TransportSecurity security, String address, Handshake handshake, Listener listener) {
@@ -88,6 +93,11 @@ final class NodeConnection implements ConnectionListener {
 
     boolean hasState() {
         return state != null;
+    }
+
+    /** Returns whether one frame has occupied the connection for the whole last tick, so that every reply waits for it. */
+    boolean isReceivingSlowFrame() {
+        return isInFrame && frameTickCount > 1 && idleMillis <= MAX_BYTE_GAP_MILLIS;
     }
 
     boolean isLocal() {
@@ -170,6 +180,7 @@ final class NodeConnection implements ConnectionListener {
 
     void tick() {
         idleMillis += TICK_MILLIS;
+        frameTickCount++;
         if (connection == null) {
             if (idleMillis < RECONNECT_DELAY_MILLIS) return;
             idleMillis = 0;
@@ -188,6 +199,7 @@ final class NodeConnection implements ConnectionListener {
         state = null;
         status = null;
         clock = null;
+        isInFrame = false;
     }
 
     @Override
@@ -201,11 +213,14 @@ final class NodeConnection implements ConnectionListener {
     @Override
     public void onBytesReceived(Connection source) {
         idleMillis = 0;
+        if (!isInFrame) frameTickCount = 0;
+        isInFrame = true;
     }
 
     @Override
     public void onFrame(Connection source, ByteBuf frame) {
         idleMillis = 0;
+        isInFrame = false;
         byte type = frame.readByte();
         long requestId = frame.readLong();
         if (isRelayPending) {

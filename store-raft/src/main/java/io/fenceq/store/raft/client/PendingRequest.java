@@ -3,6 +3,7 @@ package io.fenceq.store.raft.client;
 import io.netty.buffer.ByteBuf;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,9 @@ final class PendingRequest<R> {
     private static final int MAX_RETRY_DELAY_EXPONENT = 4;
 
     final int group;
-    final long startNanos = System.nanoTime();
+
+    /** When the timeout began. {@link #postponeTimeoutOnSlowLink} advances it. */
+    long startNanos = System.nanoTime();
 
     /** Kept for retransmission, and released when the request ends. */
     final ByteBuf frame;
@@ -42,6 +45,12 @@ final class PendingRequest<R> {
     void scheduleRetry() {
         destination = null;
         ticksUntilRetry = 1 << Math.min(retryCount++, MAX_RETRY_DELAY_EXPONENT);
+    }
+
+    /** Excludes one tick from the timeout if the reply may be in, or behind, a slow frame. A repeat would wait behind it. */
+    void postponeTimeoutOnSlowLink() {
+        if (destination != null && destination.isReceivingSlowFrame())
+            startNanos += TimeUnit.MILLISECONDS.toNanos(NodeConnection.TICK_MILLIS);
     }
 
     /** Counts one tick, and returns whether the request must be sent now. */

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * <p>Whenever a group's leader changes, the group's pending requests are sent again, in order.
  */
 public final class RaftStoreClient implements Store {
-    /** A request without a result by then ends as Unknown or Unavailable. */
+    /** A request without a result by then ends as Unknown or Unavailable. The transfer of slow frames does not count. */
     static final long REQUEST_TIMEOUT_MILLIS = 3_000;
 
     /** A request beyond these limits is not sent, and ends like a timeout one tick later. */
@@ -61,7 +61,7 @@ public final class RaftStoreClient implements Store {
     private final MembershipClient membership;
     private final Future<?> ticker;
 
-    /** In call order, which is also the order of their timeouts. */
+    /** In call order. */
     private final Map<Long, PendingRequest<?>> pendingById = new LinkedHashMap<>();
 
     private long pendingBytes;
@@ -250,6 +250,7 @@ public final class RaftStoreClient implements Store {
         long oldestStartNanos = System.nanoTime() - MILLISECONDS.toNanos(REQUEST_TIMEOUT_MILLIS);
         List<Map.Entry<Long, PendingRequest<?>>> expired = new ArrayList<>();
         pendingById.forEach((requestId, request) -> {
+            request.postponeTimeoutOnSlowLink();
             if (request.startNanos - oldestStartNanos < 0) {
                 expired.add(Map.entry(requestId, request));
             } else if (request.advanceRetryTimer()) {

@@ -22,6 +22,9 @@ final class MemberRegistry {
     /** A longer gap between two events means that this process was paused, not its members. */
     private static final long PAUSE_THRESHOLD_MILLIS = 400;
 
+    /** Faster requests are no sign of life: a broker with a stalled thread withholds its heartbeats, but still writes. */
+    private static final long MIN_SLOW_REQUEST_MILLIS = 100;
+
     interface Listener {
         /** {@code previous} is null if the member is new. */
         void onMemberUpdated(@Nullable Member previous, Member member);
@@ -92,6 +95,18 @@ final class MemberRegistry {
         Member previousMember = previous == null ? null : previous.getMember();
         if (!member.equals(previousMember)) listener.onMemberUpdated(previousMember, member);
         return registration;
+    }
+
+    /** Counts a part of a slow request as a heartbeat of {@code name}, because the real ones wait behind that request. */
+    void recordRequestBytes(Subscriber subscriber, String name, long requestStartMillis, long nowMillis) {
+        Registration last = registrationByName.get(name);
+        if (last != null
+                && last.subscriber().equals(subscriber)
+                && nowMillis - requestStartMillis >= MIN_SLOW_REQUEST_MILLIS) {
+            registrationByName.put(
+                    name,
+                    new Registration(subscriber, last.requestId(), last.heartbeat(), nowMillis, last.joinMillis()));
+        }
     }
 
     void recordDisconnect(Subscriber subscriber, long nowMillis) {

@@ -88,6 +88,10 @@ final class MembershipService implements MemberRegistry.Listener {
         else addPendingHeartbeat(registry.recordHeartbeat(subscriber, requestId, heartbeat, nowMillis));
     }
 
+    void handleRequestBytes(Subscriber subscriber, String memberName, long requestStartMillis, long nowMillis) {
+        registry.recordRequestBytes(subscriber, memberName, requestStartMillis, nowMillis);
+    }
+
     void handleDisconnect(Subscriber subscriber, long nowMillis) {
         subscribers.remove(subscriber);
         pendingHeartbeats.remove(subscriber);

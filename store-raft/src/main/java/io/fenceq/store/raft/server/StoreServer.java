@@ -160,11 +160,24 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
 
     private final class ClientListener implements ConnectionListener {
         private @Nullable ClientRelay relay;
+        private @Nullable String memberName;
+
+        /** {@code Long.MAX_VALUE} between frames. */
+        private long frameStartMillis = Long.MAX_VALUE;
 
         @Override
         public void onOpen(Connection connection) {
             connections.add(connection);
             sendState(connection);
+        }
+
+        @Override
+        public void onBytesReceived(Connection connection) {
+            long nowMillis = getNowMillis();
+            frameStartMillis = Math.min(frameStartMillis, nowMillis);
+            if (memberName != null)
+                membership.handleRequestBytes(
+                        new RemoteSubscriber(connection), memberName, frameStartMillis, nowMillis);
         }
 
         @Override
@@ -174,6 +187,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
 
         @Override
         public void onFrame(Connection connection, ByteBuf frame) {
+            frameStartMillis = Long.MAX_VALUE;
             byte type = frame.readByte();
             long requestId = frame.readLong();
             try {
@@ -212,8 +226,9 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                 case Messages.READ -> readHandler.handleRead(connection, requestId, readGroup(connection, body), body);
                 case Messages.HEARTBEAT -> {
                     requireClusterId(connection);
-                    membership.handleHeartbeat(
-                            new RemoteSubscriber(connection), requestId, Heartbeat.decode(body), getNowMillis());
+                    Heartbeat heartbeat = Heartbeat.decode(body);
+                    memberName = heartbeat.member().name();
+                    membership.handleHeartbeat(new RemoteSubscriber(connection), requestId, heartbeat, getNowMillis());
                     schedulePublish();
                 }
                 case Messages.PING -> sendState(connection);

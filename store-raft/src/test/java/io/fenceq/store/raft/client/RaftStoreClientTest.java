@@ -17,10 +17,12 @@ import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.memory.InMemoryState;
+import io.fenceq.store.raft.ClientFilterProxy;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RaftStoreClientTest {
     private static final long OWNER = 5;
+    private static final int LARGE_VALUE_BYTES = 1_000_000;
     private static final List<WriteResult> UNKNOWN = List.of(WriteResult.UNKNOWN);
 
     private final InMemoryState state = new InMemoryState();
@@ -251,6 +254,33 @@ class RaftStoreClientTest {
         assertTrue(countAcquiredShards() < 700);
         assertTrue(applyNanos.stream().filter(nanos -> nanos - closeNanos < 0).count() > 200);
         assertTrue(applyNanos.stream().anyMatch(nanos -> nanos - closeNanos > 0));
+    }
+
+    @Test
+    void awaitsAResultWhoseTransferOutlastsTheTimeout() throws Exception {
+        try (var proxy = startLeaderBehindProxy()) {
+            BlockingStore store = connect();
+            store.write(createAcquisition(0));
+            store.write(createLargeCommit());
+            proxy.setBytesPerSecond(LARGE_VALUE_BYTES / 4);
+
+            var result = assertInstanceOf(ReadResult.Values.class, store.read(createGet()));
+            assertEquals(LARGE_VALUE_BYTES, result.values().get(0).length);
+        }
+    }
+
+    private ClientFilterProxy startLeaderBehindProxy() throws IOException {
+        nodes.add(new ScriptedNode(state, addresses, WriteTimeouts.NONE));
+        String proxyAddress = LoopbackPorts.reserveAddress();
+        var proxy = new ClientFilterProxy(proxyAddress, addresses.set(0, proxyAddress));
+        nodes.get(0).setLeaderTerm(1);
+        return proxy;
+    }
+
+    private static WriteOperation createLargeCommit() {
+        var mutations = new Mutations.Builder();
+        mutations.put(new byte[] {1}, new byte[LARGE_VALUE_BYTES], Mutations.NEVER_EXPIRES);
+        return createCommit(1, mutations.build());
     }
 
     private void startNodes(WriteTimeouts timeouts) throws IOException {

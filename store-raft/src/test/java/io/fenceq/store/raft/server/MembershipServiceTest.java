@@ -337,6 +337,20 @@ class MembershipServiceTest {
         assertEquals(2, first.getLastUpdate().updatedMembers().size());
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, true", "10, false"})
+    void keepsAMemberWithoutHeartbeatsOnlyWhileASlowRequestArrives(long requestAgeMillis, boolean isKept) {
+        startWithMembers(first, second);
+        for (int index = 0; index < 20; index++) {
+            service.handleRequestBytes(second, "second", nowMillis - requestAgeMillis, nowMillis);
+            advanceTime(HEARTBEAT_INTERVAL_MILLIS, first);
+        }
+        assertEquals(isKept, first.getLastUpdate().removedNames().isEmpty());
+
+        advanceTime(SILENCE_TIMEOUT_MILLIS - HEARTBEAT_INTERVAL_MILLIS, first);
+        assertEquals(List.of("second"), first.getLastUpdate().removedNames());
+    }
+
     private void startWithMembers(Broker... brokers) {
         service.setLeaderTerm(1, nowMillis);
         advanceTime(SILENCE_TIMEOUT_MILLIS * MembershipView.getHeartbeatFactor(brokers.length), brokers);

@@ -9,7 +9,7 @@ import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.SyncPartition;
-import io.fenceq.core.shard.catalog.ReplayRecords;
+import io.fenceq.core.shard.lifecycle.ReplayRecords;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;

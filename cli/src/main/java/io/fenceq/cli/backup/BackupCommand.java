@@ -1,8 +1,5 @@
 package io.fenceq.cli.backup;
 
-import static io.fenceq.core.shard.catalog.ReplayRecords.END_MARKER_QUEUE;
-import static io.fenceq.core.shard.catalog.ReplayRecords.PROBE_LABEL;
-
 import com.google.common.collect.Lists;
 import io.fenceq.cli.connection.ConnectionOptions;
 import io.fenceq.cli.connection.NodeTlsOptions;

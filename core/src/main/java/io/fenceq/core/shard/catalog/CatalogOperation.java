@@ -19,6 +19,7 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.lifecycle.ReplayRecords;
 import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.core.shard.row.MessageRow;
 import io.fenceq.protocol.Problems;

@@ -8,7 +8,6 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.QueueDescriptor;
-import io.fenceq.core.shard.catalog.ReplayRecords;
 import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.store.ReadResult;
 import java.util.List;

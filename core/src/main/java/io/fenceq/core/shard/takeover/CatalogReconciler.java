@@ -16,7 +16,7 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.RateLimitRecord;
 import io.fenceq.core.ratelimit.TokenBucket;
 import io.fenceq.core.shard.Shard;
-import io.fenceq.core.shard.catalog.ReplayRecords;
+import io.fenceq.core.shard.lifecycle.ReplayRecords;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.MessageRow;
 import io.fenceq.core.shard.storage.RangeScanner;

@@ -1,4 +1,4 @@
-package io.fenceq.core.shard.catalog;
+package io.fenceq.core.shard.lifecycle;
 
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.CatalogRecordOrBuilder;
@@ -32,7 +32,7 @@ public final class ReplayRecords {
     }
 
     /** {@code queue} is a restored queue before its deletion, or before the first update of its `paused`. */
-    static void removeAwaitedQueue(CatalogRecord.Builder catalog, QueueDescriptor queue) {
+    public static void removeAwaitedQueue(CatalogRecord.Builder catalog, QueueDescriptor queue) {
         if (catalog.getAwaitedQueueCount() > 0 && isAwaited(catalog, queue.getWasPausedInBackup()))
             catalog.setAwaitedQueueCount(catalog.getAwaitedQueueCount() - 1);
     }

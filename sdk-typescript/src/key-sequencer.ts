@@ -357,7 +357,7 @@ export class KeySequencer {
         const { firstCallIndex, firstCallMillis } = this.committedMarkersByTask.get(position.taskId) ?? position;
         this.removePosition(position);
         // Another failed call with this task may still be repeated.
-        if (firstCallIndex !== call.callIndex)
+        if (firstCallIndex !== call.callIndex || position.hasOwnFailure)
           this.addCommittedTask(position.taskId, {
             contentDigest: digestContent(call.task),
             firstCallIndex,

@@ -180,6 +180,21 @@ test("a call beyond maxPendingCalls fails at once", async (context) => {
   await Promise.all([first, second]);
 });
 
+test("the repeat of a refused duplicate is sent ahead of its refused successor", async (context) => {
+  const { producer, takeRequest, respond } = createScriptedProducer(context, { maxPendingCalls: 1 });
+  const enqueueTask = (taskKey) => producer.enqueueTask("payments", createTask(taskKey));
+  const results = Promise.allSettled(["charge", "charge", "refund"].map(enqueueTask));
+  respond(await takeRequest(), { enqueueTask: {} });
+  await results;
+  for (const taskKey of ["charge", "refund"]) {
+    const result = enqueueTask(taskKey);
+    const request = await takeRequest();
+    assert.equal(request.enqueueTask?.taskKey, taskKey);
+    respond(request, { enqueueTask: {} });
+    await result;
+  }
+});
+
 test("a repair is not repeated after an unknown outcome", async (context) => {
   const { producer, takeRequest, respond } = createScriptedProducer(context);
   const repair = producer.call("repairTask", { queue: "payments", taskKey: "charge", action: "RETRY" });

@@ -398,7 +398,7 @@ final class KeySequencer {
                 long firstCallIndex = task == null ? position.firstCallIndex : task.firstCallIndex();
                 long firstCallMillis = task == null ? position.firstCallMillis : task.firstCallMillis();
                 removePosition(position);
-                if (firstCallIndex != call.callIndex)
+                if (firstCallIndex != call.callIndex || position.hasOwnFailure)
                     addCommittedTask(
                             position.taskId,
                             new CommittedTask(digestContent(call), firstCallIndex, firstCallMillis, lastCallIndex));

@@ -413,6 +413,18 @@ class ProducerTest {
     }
 
     @Test
+    void sendsRepeatOfRefusedDuplicateAheadOfRefusedSuccessor() {
+        producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
+        for (String taskKey : List.of("charge", "charge", "refund")) enqueue("q", taskKey, "k");
+        getStream().accept(takeEnqueue("charge"));
+
+        for (String taskKey : List.of("charge", "refund")) {
+            enqueue("q", taskKey, "k");
+            getStream().accept(takeEnqueue(taskKey));
+        }
+    }
+
+    @Test
     void suspendsKeyWhoseTaskExceededTheBuffer() {
         producer = new Producer(environment, OPTIONS.withMaxPendingCalls(1));
         enqueue("q", "other", "other-key");

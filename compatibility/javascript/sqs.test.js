@@ -2,14 +2,16 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { QueueDoesNotExist, SQS } from '@aws-sdk/client-sqs';
+import { NodeHttp2Handler } from '@smithy/node-http-handler';
 
-function createClient(secretAccessKey) {
+function createClient(secretAccessKey, requestHandler) {
   assert.match(process.env.FENCEQ_ENDPOINT, /^http:\/\/127\.0\.0\.1:/);
   return new SQS({
     endpoint: process.env.FENCEQ_ENDPOINT,
     region: 'eu-west-1',
     defaultsMode: 'legacy',
     credentials: { accessKeyId: process.env.FENCEQ_ACCESS_KEY_ID, secretAccessKey },
+    requestHandler,
   });
 }
 
@@ -75,4 +77,11 @@ test('lists, purges and deletes a queue', async () => {
 
 test('refuses a wrong secret', async () => {
   await assert.rejects(createClient('wrong').listQueues({}), { name: 'SignatureDoesNotMatch' });
+});
+
+test('verifies a signature of :authority over HTTP/2', async (context) => {
+  const handler = new NodeHttp2Handler();
+  context.after(() => handler.destroy());
+  await createClient(process.env.FENCEQ_SECRET, handler).listQueues({});
+  await assert.rejects(createClient('wrong', handler).listQueues({}), { name: 'SignatureDoesNotMatch' });
 });

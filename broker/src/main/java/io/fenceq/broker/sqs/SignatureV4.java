@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.fenceq.broker.auth.Token;
@@ -32,7 +33,7 @@ final class SignatureV4 {
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
     private static final Pattern AUTHORIZATION_PATTERN = Pattern.compile(ALGORITHM
             + " Credential=(?<id>[^/]+)/(?<scope>\\d{8}/[^/]+/sqs/aws4_request), ?"
-            + "SignedHeaders=(?<headers>[a-z0-9;_-]{1,1000}), ?Signature=(?<signature>[0-9a-f]{64})");
+            + "SignedHeaders=(?<headers>(?::authority;)?[a-z0-9;_-]{1,1000}), ?Signature=(?<signature>[0-9a-f]{64})");
 
     private final Token token;
     private final String secret;
@@ -47,7 +48,7 @@ final class SignatureV4 {
                 AUTHORIZATION_PATTERN.matcher(Strings.nullToEmpty(exchange.findHeader(HttpHeaderNames.AUTHORIZATION)));
         if (!authorization.matches()) throw createIncomplete("the request needs a SigV4 Authorization header for sqs");
         List<String> signedNames = Splitter.on(';').splitToList(authorization.group("headers"));
-        if (!signedNames.containsAll(REQUIRED_HEADERS)) {
+        if (!Lists.transform(signedNames, SignatureV4::normalizeName).containsAll(REQUIRED_HEADERS)) {
             throw createIncomplete("SignedHeaders must include " + REQUIRED_HEADERS);
         }
         scope = authorization.group("scope");
@@ -66,7 +67,8 @@ final class SignatureV4 {
         // No valid request has a query, or a path that needs escapes.
         var canonical = new StringBuilder(exchange.method + "\n" + exchange.target + "\n\n");
         for (String name : signedNames) {
-            List<String> values = name.equals("host") ? List.of(exchange.authority) : exchange.listHeaderValues(name);
+            List<String> values =
+                    normalizeName(name).equals("host") ? List.of(exchange.authority) : exchange.listHeaderValues(name);
             canonical.append(values.stream()
                     .map(value -> CharMatcher.whitespace().trimAndCollapseFrom(value, ' '))
                     .collect(Collectors.joining(",", name + ":", "\n")));
@@ -91,6 +93,11 @@ final class SignatureV4 {
         if (Hashing.hmacSha256(key).hashString(signedText, UTF_8).equals(signature)) return token;
         throw new SqsException(
                 SqsError.SIGNATURE_DOES_NOT_MATCH, "the signature does not match; check the secret access key");
+    }
+
+    /** Over HTTP/2, the AWS SDK for JavaScript signs {@code :authority} instead of {@code host}. */
+    private static String normalizeName(String headerName) {
+        return headerName.equals(":authority") ? "host" : headerName;
     }
 
     private static void checkDate(String date, String scope, Instant now) {

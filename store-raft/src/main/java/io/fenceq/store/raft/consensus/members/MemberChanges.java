@@ -101,7 +101,9 @@ public final class MemberChanges {
                 .filter(name -> !isCaughtUp(name))
                 .limit((members.size() - 1) / 2)
                 .forEach(next::remove);
-        long maxAddedCount = Math.max(0, 2 * countCaughtUp(next) - next.size());
+        long maxAddedCount = 2 * countCaughtUp(next) - next.size();
+        // The current majority may depend on a leaving member that has not caught up.
+        if (maxAddedCount <= 0) return members;
         Sets.difference(finalMembers, members).stream().limit(maxAddedCount).forEach(next::add);
         if (!next.equals(members) || !members.containsAll(finalMembers)) return next;
         leaving.stream().min(Comparator.comparing(nodeName::equals)).ifPresent(next::remove); // The leader leaves last.

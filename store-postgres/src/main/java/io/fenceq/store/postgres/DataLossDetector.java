@@ -110,6 +110,7 @@ final class DataLossDetector implements AutoCloseable {
     private final Witness witness;
     private final @Nullable WitnessFiles files;
     private final Map<OffsetDateTime, Long> firstSeenNanosByStartTime = new ConcurrentHashMap<>();
+    private volatile boolean hasAcceptedSession;
 
     DataLossDetector(@Nullable WitnessFiles files) {
         this.files = files;
@@ -145,6 +146,7 @@ final class DataLossDetector implements AutoCloseable {
     /** A server cannot lose a commit without closing its sessions, so only a new session needs this check. */
     void checkNewSession(Session session) throws SQLException {
         session.executeQuery(UPDATE_IDENTITY, row -> {});
+        if (!hasAcceptedSession) Outages.recordIdlePeriod(session);
         List<Witness.Commit> commits = new ArrayList<>(List.of(witness.getLastCommit()));
         if (files != null) commits.addAll(files.readCommits(true));
         List<Witness.Commit> otherCommits = files == null ? List.of() : files.readCommits(false);
@@ -170,6 +172,7 @@ final class DataLossDetector implements AutoCloseable {
         }
         witness.setVerificationMicros(ServerStart.readVerificationMicros(session));
         throwOnLoss(session, READ_LOSS_REASON);
+        hasAcceptedSession = true;
     }
 
     @Override

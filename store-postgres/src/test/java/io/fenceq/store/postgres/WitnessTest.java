@@ -40,7 +40,21 @@ class WitnessTest {
 
     /** Leaves the schema of 0.4.0. */
     private static final String DROP_TABLES_OF_UPGRADE =
-            "DROP TABLE fenceq.timeline, fenceq.witnesses, fenceq.verified_start, fenceq.outages";
+            "DROP TABLE fenceq.timeline, fenceq.witnesses, fenceq.verified_start, fenceq.outages;"
+                    + " DROP FUNCTION IF EXISTS fenceq.record_idle_period CASCADE";
+
+    /** The call with which a broker of 0.4.0 sweeps the members. */
+    private static final String SWEEP_MEMBERS =
+            "SELECT fenceq.update_membership(NULL, 0, '', '', false, '', 0, 0, %s, 0, 1500000)"
+                    .formatted(Long.MAX_VALUE);
+
+    /** Has the effect of one sweep per 0.1 s since the last one, however slowly the test runs. */
+    private static final String CONTINUE_SWEEPS = """
+            DO $$ DECLARE now_micros bigint := 1e6 * extract(epoch FROM now()); BEGIN LOOP
+              UPDATE fenceq.membership SET swept_at_micros = least(swept_at_micros + 100000, now_micros)
+              WHERE swept_at_micros < now_micros;
+              EXIT WHEN NOT FOUND;
+            END LOOP; END $$""";
 
     private final StoreClients clients = new StoreClients();
     private LocalPostgres server;
@@ -158,6 +172,8 @@ class WitnessTest {
             assertTakesOverAndCommits(trialClient, 1);
         }
         copy.kill();
+        // A running broker commits every 0.5 s.
+        store.write(WriteOperation.createLeaseProbe(0));
 
         clients.assertRefused(url, trialStateDirectory, "under another URL");
         assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "next")));
@@ -187,10 +203,7 @@ class WitnessTest {
         store.write(createCommit(2, "lost"));
         store.close();
         replaceServerWithCopy();
-        long exportMillis = readEndOfHistoryMillis();
-        assertTrue(
-                startMillis <= exportMillis && exportMillis <= endMillis,
-                "exportMillis=" + exportMillis + ", endMillis=" + endMillis);
+        long exportMillis = assertHistoryEndsBetween(startMillis, endMillis);
 
         assertTakesOverAndCommits(clients.connectClient(url, null), 2);
         clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
@@ -263,10 +276,42 @@ class WitnessTest {
         assertEquals(expectedMillis, readEndOfHistoryMillis());
     }
 
-    /** The cluster moves to a copy and returns. Every file and row is the same as after a trial run on that copy. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void recordsLossAfterReturnToIdleOriginal(boolean isWitnessLate) throws Exception {
+        long startMillis = System.currentTimeMillis();
+        store.write(WriteOperation.createLeaseProbe(0));
+        store.close();
+        waitUntilIdle();
+        long endMillis = System.currentTimeMillis();
+        commitOnConcurrentCopy(stateDirectory);
+        if (isWitnessLate) commitWithNewClient(url, null, 1);
+
+        clients.assertRefused(url, stateDirectory, "lacks commits");
+        clients.assertRefused(url, null, "lacks commits");
+        assertHistoryEndsBetween(startMillis, endMillis);
+    }
+
+    @Test
+    void exportsNoTimeOfIdlePeriodThatPrecedesLoss() throws Exception {
+        store.close();
+        waitUntilIdle();
+        commitWithNewClient(url, stateDirectory, 1);
+        copyFiles();
+        long expectedMillis = readEndOfHistoryMillis();
+        commitWithNewClient(url, stateDirectory, 2);
+        replaceServerWithCopy();
+        commitWithNewClient(url, null, 2);
+
+        clients.assertRefused(url, stateDirectory, "lacks commits");
+        assertEquals(expectedMillis, readEndOfHistoryMillis());
+    }
+
+    /** Some brokers move to a copy and return, while one stays. Every file and row is the same as after a trial run. */
     @Test
     void knownIssueRecordsLossAfterReturnFromConcurrentCopy(@TempDir Path laterStateDirectory) throws Exception {
         commitOnConcurrentCopy(laterStateDirectory);
+        store.write(WriteOperation.createLeaseProbe(0));
 
         clients.assertRefused(url, laterStateDirectory, "lacks commits");
         KnownIssue.expectFailure("the database was accepted", () -> clients.assertRefused(url, null, "lacks commits"));
@@ -278,7 +323,7 @@ class WitnessTest {
         copyFiles();
         long copyMillis = System.currentTimeMillis();
         replaceServerWithCopy();
-        executeSql(copy, DROP_TABLES_OF_UPGRADE);
+        executeSql(copy, DROP_TABLES_OF_UPGRADE + "; UPDATE fenceq.membership SET swept_at_micros = 0");
 
         clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits");
         clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
@@ -292,7 +337,7 @@ class WitnessTest {
         commitOnConcurrentCopy(trialStateDirectory);
         store.write(createCommit(1, "kept"));
         store.close();
-        if (isUpgrade) executeSql(server, DROP_TABLES_OF_UPGRADE);
+        if (isUpgrade) executeSql(server, DROP_TABLES_OF_UPGRADE + "; " + SWEEP_MEMBERS);
         else restartServer(server);
 
         // The first refusal precedes the verification of the server's start, and the second follows it.
@@ -311,24 +356,60 @@ class WitnessTest {
         restartServer(server);
         commitWithNewClient(server.getUrl("postgres"), upgradedStateDirectory, 1);
         server.kill();
-        clients.assertRefused(copy.getUrl("postgres"), upgradedStateDirectory, "under another URL");
 
-        KnownIssue.expectFailure(
-                "the database was accepted",
-                () -> clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits"));
+        clients.assertRefused(copy.getUrl("postgres"), upgradedStateDirectory, "lacks commits");
+        clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
     }
 
-    @Test
-    void recordsNoLossAfterTrialRunWhileOnlyEarlierReleaseServes(@TempDir Path trialStateDirectory) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void recordsNoLossAfterTrialRunWhileOnlyEarlierReleaseServes(
+            boolean restartsBeforeTrial, boolean resumesSweeps, @TempDir Path trialStateDirectory) throws Exception {
         store.close();
+        if (restartsBeforeTrial) restartServer(server);
+        executeSql(server, SWEEP_MEMBERS);
         commitOnConcurrentCopy(trialStateDirectory);
-        executeSql(
-                server,
-                "INSERT INTO fenceq.members VALUES ('old', 1, '', '', false, 1, 1e6 * extract(epoch FROM now()))");
-        restartServer(server);
-        clients.assertRefused(url, trialStateDirectory, "");
+        executeSql(server, CONTINUE_SWEEPS);
+        if (!restartsBeforeTrial) restartServer(server);
+        if (resumesSweeps) executeSql(server, SWEEP_MEMBERS);
 
-        KnownIssue.expectFailure("lacks commits", () -> assertDoesNotThrow(() -> clients.connectClient(url, null)));
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            clients.assertRefused(url, trialStateDirectory, "under another URL");
+            commitWithNewClient(url, stateDirectory, sequence);
+        }
+    }
+
+    /** The copy's last sweep follows the lost commits, as the original's does after a trial run. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void recordsLossOfCopyThatEarlierReleaseUsedFirst(boolean restartsCopy, @TempDir Path laterStateDirectory)
+            throws Exception {
+        store.close();
+        waitUntilIdle();
+        copyFiles();
+        long copyMillis = System.currentTimeMillis();
+        restartServer(server);
+        commitWithNewClient(url, laterStateDirectory, 1);
+        replaceServerWithCopy();
+        executeSql(copy, SWEEP_MEMBERS);
+        if (restartsCopy) restartServer(copy);
+
+        clients.assertRefused(copy.getUrl("postgres"), laterStateDirectory, "lacks commits that a broker has seen");
+        assertTrue(readEndOfHistoryMillis() <= copyMillis);
+    }
+
+    /** The copy and {@link #stateDirectory} are the same as if the primary had failed and restarted in standby mode. */
+    @Test
+    void refusesEarlierCopyOfPrimaryThatStartedInStandbyMode() throws Exception {
+        store.close();
+        copy.copyBaseBackup(server, "pg_basebackup");
+        // Removes primary_conninfo.
+        Files.writeString(copy.getDataDirectory().resolve("postgresql.auto.conf"), "");
+        commitWithNewClient(url, null, 1);
+        replaceServerWithCopy();
+        copy.promote();
+
+        clients.assertRefused(url, stateDirectory, "was not synchronous");
     }
 
     @Test
@@ -355,6 +436,20 @@ class WitnessTest {
         try (BlockingStore client = clients.connectClient(clientUrl, clientStateDirectory)) {
             assertTakesOverAndCommits(client, sequence);
         }
+    }
+
+    private void waitUntilIdle() throws Exception {
+        server.waitUntilTrue("""
+                SELECT max(greatest(committed_at, to_timestamp(swept_at_micros / 1e6))) < now() - interval '1 s'
+                FROM fenceq.witnesses, fenceq.membership""");
+    }
+
+    private long assertHistoryEndsBetween(long startMillis, long endMillis) throws IOException {
+        long exportMillis = readEndOfHistoryMillis();
+        assertTrue(
+                startMillis <= exportMillis && exportMillis <= endMillis,
+                "exportMillis=" + exportMillis + ", endMillis=" + endMillis);
+        return exportMillis;
     }
 
     private static void restartServer(LocalPostgres runningServer) throws Exception {

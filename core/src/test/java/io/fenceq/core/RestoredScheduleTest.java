@@ -1,6 +1,8 @@
 package io.fenceq.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
@@ -275,6 +277,16 @@ class RestoredScheduleTest {
         broker.advanceMillis(1_100);
 
         assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void keepsALaterPauseIfTheResumeOfTheBackupIsRepeated() {
+        String resume = "update_queue {queue: 'fees' settings {paused: false} labels {key: '%s'}}"
+                .formatted(ReplayRecords.PROBE_LABEL);
+        assertFalse(broker.call(resume).getUpdateQueue().getSettings().getPaused());
+        setPaused("fees", true);
+
+        assertTrue(broker.call(resume).getUpdateQueue().getSettings().getPaused());
     }
 
     private void cancelRestoredTasks() {

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -140,6 +141,8 @@ public final class BackupCommand {
         /** A catalog owner of 0.4.0 has answered a request whose purpose it ignores. */
         private final AtomicBoolean hasOldCatalogOwner = new AtomicBoolean();
 
+        private final AtomicInteger keptPauseCount = new AtomicInteger();
+
         @Override
         public Integer call() throws IOException, InterruptedException {
             BackupSummary summary = BackupSummary.verifyFile(file.path);
@@ -147,15 +150,18 @@ public final class BackupCommand {
             try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
                 if (summary.queueCount() == 0) endReplay(client);
                 updateQueues(summary.pausedQueues(), queue -> confirmPause(client, queue));
-                resumedCount = updateQueues(
-                        summary.runningQueues(), queue -> updateQueue(client, createPauseUpdate(queue, false)));
+                resumedCount = updateQueues(summary.runningQueues(), queue -> setPaused(client, queue, false));
             }
             if (resumedCount == 0 && !summary.runningQueues().isEmpty()) {
                 throw new IOException("the cluster has none of the backup's "
                         + summary.runningQueues().size() + " running queues; check that it was restored from "
                         + file.path);
             }
-            System.out.println("Resumed " + resumedCount + " of the backup's " + summary.queueCount() + " queues.");
+            System.out.println("Resumed " + (resumedCount - keptPauseCount.get()) + " of the backup's "
+                    + summary.queueCount() + " queues.");
+            if (keptPauseCount.get() > 0)
+                System.out.println(keptPauseCount
+                        + " queues were paused after the restore, and stay paused until `fenceq queue resume`.");
             if (hasOldCatalogOwner.get()) {
                 throw new IOException("a broker of 0.4.0 cannot end the replay, so newer brokers may keep deferring"
                         + " scheduled tasks; upgrade all brokers, and run the command again");
@@ -192,25 +198,26 @@ public final class BackupCommand {
         /** Replaces the restore's pause, which defers scheduled tasks, with an ordinary one. */
         private CompletableFuture<Response> confirmPause(FenceqClient client, String queue) {
             return getQueue(client, queue)
-                    .thenCompose(response -> response.getGetQueue()
-                                    .getSettings()
-                                    .getPaused()
-                            ? updateQueue(client, createPauseUpdate(queue, true).putLabels(PROBE_LABEL, ""))
-                                    .thenCompose(result -> checkProbeLabel(client, queue, result))
-                            : CompletableFuture.completedFuture(response));
+                    .thenCompose(
+                            response -> response.getGetQueue().getSettings().getPaused()
+                                    ? setPaused(client, queue, true)
+                                    : CompletableFuture.completedFuture(response));
         }
 
-        private CompletableFuture<Response> checkProbeLabel(FenceqClient client, String queue, Response result) {
-            if (!result.getUpdateQueue().containsLabels(PROBE_LABEL)) return CompletableFuture.completedFuture(result);
-            hasOldCatalogOwner.set(true);
-            return updateQueue(
-                    client, UpdateQueueRequest.newBuilder().setQueue(queue).addRemovedLabels(PROBE_LABEL));
-        }
-
-        private static UpdateQueueRequest.Builder createPauseUpdate(String queue, boolean isPaused) {
-            return UpdateQueueRequest.newBuilder()
+        /** The catalog ignores the update if `paused` has been set since the restore. */
+        private CompletableFuture<Response> setPaused(FenceqClient client, String queue, boolean isPaused) {
+            var update = UpdateQueueRequest.newBuilder()
                     .setQueue(queue)
-                    .setSettings(QueueSettings.newBuilder().setPaused(isPaused));
+                    .setSettings(QueueSettings.newBuilder().setPaused(isPaused))
+                    .putLabels(PROBE_LABEL, "");
+            return updateQueue(client, update).thenCompose(result -> {
+                if (!isPaused && result.getUpdateQueue().getSettings().getPaused()) keptPauseCount.incrementAndGet();
+                if (!result.getUpdateQueue().containsLabels(PROBE_LABEL))
+                    return CompletableFuture.completedFuture(result);
+                if (isPaused) hasOldCatalogOwner.set(true);
+                return updateQueue(
+                        client, UpdateQueueRequest.newBuilder().setQueue(queue).addRemovedLabels(PROBE_LABEL));
+            });
         }
 
         private static CompletableFuture<Response> updateQueue(FenceqClient client, UpdateQueueRequest.Builder update) {

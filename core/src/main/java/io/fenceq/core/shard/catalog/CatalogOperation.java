@@ -182,7 +182,8 @@ public final class CatalogOperation extends RequestOperation {
             boolean endsReplay = queue.getAwaitsReplay() && update.getSettings().hasPaused();
             var catalogRow = endsReplay ? requireMessage(CATALOG_KEY, CatalogRecord.parser()) : null;
             if (isWaiting()) return;
-            QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
+            QueueDescriptor.Builder next =
+                    createNextVersion(queue).mergeSettings(ReplayRecords.selectSettings(queue, update));
             if (update.getSettings().hasPaused()) next.clearAwaitsReplay().clearIsCreatedDuringReplay();
             update.getRemovedLabelsList().forEach(next::removeLabels);
             next.putAllLabels(update.getLabelsMap()).removeLabels(ReplayRecords.PROBE_LABEL);

@@ -3,6 +3,8 @@ package io.fenceq.core.shard.lifecycle;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.CatalogRecordOrBuilder;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.UpdateQueueRequest;
 
 /**
  * The catalog's record of the replay after a restore. The replay ends once `paused` has been set on every awaited queue. It
@@ -25,6 +27,13 @@ public final class ReplayRecords {
     /** Returns whether the replay awaits a queue that has awaits_replay. */
     public static boolean isAwaited(CatalogRecordOrBuilder catalog, boolean wasPausedInBackup) {
         return !wasPausedInBackup || catalog.getAwaitsPausedQueues();
+    }
+
+    /** Omits `paused` from an update by `backup resume`, which has PROBE_LABEL, if the restore's pause has already ended. */
+    static QueueSettings selectSettings(QueueDescriptor queue, UpdateQueueRequest update) {
+        return update.containsLabels(PROBE_LABEL) && queue.hasWasPausedInBackup() && !queue.getAwaitsReplay()
+                ? update.getSettings().toBuilder().clearPaused().build()
+                : update.getSettings();
     }
 
     public static void endReplay(CatalogRecord.Builder catalog) {

@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,35 @@ class SlowStoreGroupScenarioTest {
         poll.getLeaseTasksBuilder().addQueues("group-*").setLeaseMillis(3_600_000);
 
         for (int round = 0; round < 2 * TASKS_PER_QUEUE / 4; round++) scenario.assertConcurrentPollsGetTasks(poll, 4);
+    }
+
+    @Test
+    void knownIssuePollWithoutAWaitAvoidsTheSlowGroupWhileTheOtherHasTasks() {
+        var scenario = createBacklogs(1, 0, SECOND * 9 / 10);
+        // These commits let the owner detect the slow group.
+        for (int index = 0; index < 4; index++) enqueueTask(scenario, "group-1", TASKS_PER_QUEUE + index);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("group-*");
+
+        long startNanos = scenario.scheduler.getTimeNanos();
+        for (int index = 0; index < 10; index++) scenario.assertConcurrentPollsGetTasks(poll, 1);
+        long elapsedNanos = scenario.scheduler.getTimeNanos() - startNanos;
+
+        KnownIssue.expectFailure(
+                "a poll awaited a slow commit",
+                () -> assertTrue(elapsedNanos < SECOND * 9 / 10, "a poll awaited a slow commit"));
+    }
+
+    @Test
+    void pollsWithoutAWaitServeTheSlowGroupBesideABacklogOfTheOther() {
+        var scenario = createBacklogs(1, 0, SECOND * 9 / 10);
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("group-*").setLeaseMillis(3_600_000);
+        Multiset<String> leasedQueues = HashMultiset.create();
+        startPollLoop(scenario, poll, leasedQueues);
+        scenario.runUntil(() -> leasedQueues.size() >= 40);
+
+        assertTrue(leasedQueues.count("group-1") >= 5, leasedQueues::toString);
     }
 
     private static void assertPollsDrainFirstGroup(long secondGroupDelayNanos, long waitMillis) {

@@ -226,11 +226,27 @@ public final class ConsensusHost<R> implements AutoCloseable {
                 .addAllAddedNames(addedNames)
                 .addAllRemovedNames(removedNames)
                 .build();
-        return CompletableFuture.allOf(groups.stream()
-                .map(group -> group.changeMembers(request)
-                        .thenAccept(response ->
-                                checkArgument(response.getRefusal().isEmpty(), "%s", response.getRefusal())))
-                .toArray(CompletableFuture<?>[]::new));
+        return combineChanges(groups.stream()
+                .map(group -> group.changeMembers(request).thenApply(response -> response.getRefusal()))
+                .toList());
+    }
+
+    /** Each of {@code refusals} is one group's refusal, which is empty if the group has applied the change. */
+    static CompletableFuture<Void> combineChanges(List<CompletableFuture<String>> refusals) {
+        return CompletableFuture.allOf(refusals.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    List<String> reasons = refusals.stream()
+                            .map(CompletableFuture::join)
+                            .filter(reason -> !reason.isEmpty())
+                            .toList();
+                    if (reasons.isEmpty()) return;
+                    int appliedCount = refusals.size() - reasons.size();
+                    checkArgument(appliedCount > 0, "%s", reasons.get(0));
+                    throw new IllegalArgumentException(
+                            reasons.get(0) + ". The change is partly applied, in " + appliedCount + " of "
+                                    + refusals.size() + " groups, so keep the added and removed nodes running."
+                                    + " To finish it, remove the cause and repeat the command; to undo it, swap --add and --remove");
+                });
     }
 
     /** Takes over a connection of {@link Purpose#RAFT}. */

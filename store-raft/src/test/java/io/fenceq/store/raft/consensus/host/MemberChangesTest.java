@@ -219,6 +219,52 @@ final class MemberChangesTest {
     }
 
     @Test
+    void reportsAPartlyAppliedChange() {
+        for (String otherRefusal : List.of("", "refused")) {
+            CompletableFuture<Void> change = ConsensusHost.combineChanges(List.of(
+                    CompletableFuture.completedFuture("refused"), CompletableFuture.completedFuture(otherRefusal)));
+            String message = assertThrows(RuntimeException.class, change::join).toString();
+            assertEquals(otherRefusal.isEmpty(), message.contains("partly applied, in 1 of 2 groups"), message);
+        }
+    }
+
+    @Test
+    void detectsARemovedNameAtAnotherAddress() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            moveReplica(cluster, "a", "d");
+            TestReplica replica = cluster.getReplica("b");
+            // The absent node z makes each of these changes fail.
+            waitUntilRefused("node a is not running", replica, Set.of("a", "z"), Set.of());
+            Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            cluster.reassignAddress("a");
+            TestReplica joining = cluster.startReplica("a");
+            assertNever("a leads", () -> joining.getLog().isLeader());
+            KnownIssue.expectFailure(
+                    "node a is not running",
+                    () -> waitUntil("the change is refused", () -> {
+                        String failure =
+                                tryChange(replica, Set.of("a", "z"), Set.of()).orElseThrow();
+                        assertFalse(failure.contains("node a is not running"), failure);
+                        return failure.contains("is refused");
+                    }));
+        }
+    }
+
+    @Test
+    void confirmsTheInitializationAtAJoiningNodeWithARemovedName() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            moveReplica(cluster, "a", "d");
+            Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            List.of("b", "c", "d").forEach(cluster::crashReplica);
+            TestReplica joining = cluster.startReplica("a");
+            assertFalse(joining.host.initializeCluster());
+            for (String name : List.of("b", "c", "d")) cluster.startReplica(name);
+
+            waitUntil("a confirms the initialization", joining.host::initializeCluster);
+        }
+    }
+
+    @Test
     void recoversFromTheLossOfAMajorityAfterAMove() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             moveReplica(cluster, "a", "d");

@@ -115,6 +115,12 @@ final class TestCluster implements AutoCloseable {
         proxies.forEach(proxy -> proxy.setBytesPerSecond(bytesPerSecond));
     }
 
+    /** Running replicas keep the former address of {@code name}. */
+    void reassignAddress(String name) {
+        addressByName.remove(name);
+        assignAddress(name);
+    }
+
     Path getDataDirectory(String name) {
         return directory.resolve(name);
     }

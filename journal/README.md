@@ -330,3 +330,17 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [`store init` answered before the other nodes had joined](initialization-answered-early.md)
 - [`store recover` never finished after a replica move](recover-after-replica-move.md)
 - [`store recover` refused a majority with corrupt logs](recover-with-corrupt-logs.md)
+- [A PostgreSQL backup of large tasks exhausted the heap](backup-of-large-tasks.md)
+- [A late push started its handler during a pause](late-push-starts-during-pause.md)
+- [A poll without a wait waits for a slow store group](poll-waits-for-slow-group.md)
+- [A refused replica change was applied in other groups](partly-applied-replica-change.md)
+- [A removed replica that restarts keeps the health degraded](removed-replica-degrades-health.md)
+- [A removed replica's name at another address](removed-name-at-another-address.md)
+- [A repair reported the successors that it had cancelled as refused](cancelled-successors-reported-refused.md)
+- [A repeated `backup resume` ended an operator's later pause](repeated-backup-resume.md)
+- [A replica change removed a member of the only majority](replica-change-removes-majority.md)
+- [A task whose handler never started counted as an SQS receive](unstarted-handler-counts-as-receive.md)
+- [Signed requests of the AWS SDK for JavaScript were refused over HTTP/2](sigv4-authority-header.md)
+- [The directory of a stopped cluster addressed another cluster](stopped-cluster-names-another.md)
+- [The repeat of a refused duplicate was always rejected](refused-duplicate-blocked-repeats.md)
+- [`store init` at a joining node with a removed replica's name](init-at-node-with-removed-name.md)

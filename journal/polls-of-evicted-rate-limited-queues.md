@@ -6,7 +6,8 @@
 
 **Cause.** By reading: `EvictedQueues.resumeOldestQueues` resumes queues faster than they are loaded and suspended again, so the selector always awaits a page.
 
-**Fix.** **Open; none was tried.**
+**Fix.** **Open.** An attempt paused the resume timer for a poll that finds nothing, and aligned the permit retries. It helped in a model of the owner, but on real processes the first poll of
+4,000 queues still failed in three of three runs, and other queues waited for up to 5 s. It was dropped.
 
 **Cost.** None.
 

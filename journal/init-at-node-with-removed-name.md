@@ -6,6 +6,6 @@
 
 **Cause.** The node had the name of an initial member, so it waited to see all members intact, which only a current member can.
 
-**Fix.** A node that is not among the known members does not wait for the initialization.
+**Fix.** Open. A node that is not among the known members should not wait for the initialization.
 
-**Test.** `MemberChangesTest.confirmsTheInitializationAtAJoiningNodeWithARemovedName`.
+**Test.** None.

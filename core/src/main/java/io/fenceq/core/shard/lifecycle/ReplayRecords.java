@@ -30,7 +30,7 @@ public final class ReplayRecords {
     }
 
     /** Omits `paused` from an update by `backup resume`, which has PROBE_LABEL, if the restore's pause has already ended. */
-    static QueueSettings selectSettings(QueueDescriptor queue, UpdateQueueRequest update) {
+    public static QueueSettings selectSettings(QueueDescriptor queue, UpdateQueueRequest update) {
         return update.containsLabels(PROBE_LABEL) && queue.hasWasPausedInBackup() && !queue.getAwaitsReplay()
                 ? update.getSettings().toBuilder().clearPaused().build()
                 : update.getSettings();

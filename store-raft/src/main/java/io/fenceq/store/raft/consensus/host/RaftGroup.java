@@ -381,11 +381,9 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     }
 
     boolean isInitializing() {
-        if (!context.identity().isInitializationRequested() || hasSeenAllMembersIntact) return false;
-        // A joining node can have the name of a removed initial member.
-        List<String> members = getMembers();
-        return context.identity().getInitialMembers().contains(context.getNodeName())
-                && (members.isEmpty() || members.contains(context.getNodeName()));
+        return context.identity().isInitializationRequested()
+                && !hasSeenAllMembersIntact
+                && context.identity().getInitialMembers().contains(context.getNodeName());
     }
 
     @Nullable

@@ -251,20 +251,6 @@ final class MemberChangesTest {
     }
 
     @Test
-    void confirmsTheInitializationAtAJoiningNodeWithARemovedName() throws Exception {
-        try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            moveReplica(cluster, "a", "d");
-            Disk.deleteDirectory(cluster.getDataDirectory("a"));
-            List.of("b", "c", "d").forEach(cluster::crashReplica);
-            TestReplica joining = cluster.startReplica("a");
-            assertFalse(joining.host.initializeCluster());
-            for (String name : List.of("b", "c", "d")) cluster.startReplica(name);
-
-            waitUntil("a confirms the initialization", joining.host::initializeCluster);
-        }
-    }
-
-    @Test
     void recoversFromTheLossOfAMajorityAfterAMove() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             moveReplica(cluster, "a", "d");

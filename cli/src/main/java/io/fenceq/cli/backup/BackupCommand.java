@@ -1,5 +1,8 @@
 package io.fenceq.cli.backup;
 
+import static io.fenceq.core.shard.lifecycle.ReplayRecords.END_MARKER_QUEUE;
+import static io.fenceq.core.shard.lifecycle.ReplayRecords.PROBE_LABEL;
+
 import com.google.common.collect.Lists;
 import io.fenceq.cli.connection.ConnectionOptions;
 import io.fenceq.cli.connection.NodeTlsOptions;

@@ -6,6 +6,6 @@ Found by an independent tester (a model). With the index files of two groups exc
 
 **Fix.** It also has a hash of each file's first and last 4 KiB, and a node with another file exits at its start.
 
-**Cost.** A second metadata key, because 0.4.0 must still read the plain list during a rolling upgrade. Files of 0.4.0 get their hashes with the next manifest.
+**Cost.** Release 0.4.1 kept the hashes under a second metadata key, so that 0.4.0 could read the plain list. State format 3 has one manifest, and the files of an older state get their hashes with its next version.
 
 **Test.** `GroupStateMachineTest.refusesAnArchiveIndexOfAnotherState`.

@@ -25,9 +25,8 @@ import org.rocksdb.WriteBatch;
  */
 record Metadata(
         long appliedIndex, long consistentIndex, StatePosition position, Map<Integer, LeaseRecord> leasesByShard) {
+    // Keys differ in length. A state of 0.4.1 can have an unused key of five bytes.
     static final byte[] ARCHIVE_MANIFEST_KEY = {0, 0, 0};
-    /** The manifest with fingerprints, which releases up to 0.4.0 neither read nor update. */
-    static final byte[] ARCHIVE_FINGERPRINTS_KEY = {0, 0, 0, 0, 0};
 
     private static final byte[] APPLIED_INDEX_KEY = {};
     private static final byte[] CONSISTENT_INDEX_KEY = {0};

@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -75,7 +74,8 @@ final class RowDatabase implements AutoCloseable {
             throw e;
         }
         try {
-            archive = new Archive(directory, readArchiveManifest(), new ArchiveHost());
+            byte[] manifest = Objects.requireNonNullElse(rocksDb.get(Metadata.ARCHIVE_MANIFEST_KEY), new byte[0]);
+            archive = new Archive(directory, manifest, new ArchiveHost());
         } catch (IOException | RocksDBException e) {
             closeRocksDb();
             throw e;
@@ -89,16 +89,6 @@ final class RowDatabase implements AutoCloseable {
                             handle.getID(),
                             new StoredKeyFilter(this, family, resources.getKeyFilterBytes(family))));
         }
-    }
-
-    private byte[] readArchiveManifest() throws RocksDBException {
-        byte[] names = Objects.requireNonNullElse(rocksDb.get(Metadata.ARCHIVE_MANIFEST_KEY), new byte[0]);
-        byte[] manifest = rocksDb.get(Metadata.ARCHIVE_FINGERPRINTS_KEY);
-        return manifest != null && Arrays.equals(removeFingerprints(manifest), names) ? manifest : names;
-    }
-
-    private static byte[] removeFingerprints(byte[] manifest) {
-        return Archive.removeFingerprints(new String(manifest, UTF_8)).getBytes(UTF_8);
     }
 
     static byte[] getFamilyName(RowFamily family) {
@@ -259,8 +249,7 @@ final class RowDatabase implements AutoCloseable {
         @Override
         public void writeManifest(byte[] manifest) throws IOException {
             try (WriteBatch batch = new WriteBatch()) {
-                batch.put(Metadata.ARCHIVE_MANIFEST_KEY, removeFingerprints(manifest));
-                batch.put(Metadata.ARCHIVE_FINGERPRINTS_KEY, manifest);
+                batch.put(Metadata.ARCHIVE_MANIFEST_KEY, manifest);
                 writeBatch(batch);
             } catch (RocksDBException e) {
                 throw new IOException("cannot write the archive's manifest: " + e.getMessage(), e);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.RocksDBException;
 
@@ -20,10 +21,10 @@ import org.rocksdb.RocksDBException;
 final class StateDirectory {
     static final String FORMAT_FILE_NAME = "STATE_FORMAT";
 
-    private static final String FORMAT_VERSION = "2";
+    private static final String FORMAT_VERSION = "3";
 
-    /** Version 2 only adds kinds of files, so a state of this version is also valid in the current one. */
-    private static final String PREVIOUS_FORMAT_VERSION = "1";
+    /** Version 2 adds kinds of files, and 3 the fingerprints in the archive's manifest. Each is valid in the next. */
+    private static final List<String> SUPPORTED_FORMAT_VERSIONS = List.of("1", "2", FORMAT_VERSION);
 
     private final Path root;
     private final Path current;
@@ -77,9 +78,9 @@ final class StateDirectory {
         Path file = directory.resolve(FORMAT_FILE_NAME);
         if (!Files.exists(file)) throw new IOException("the state is damaged: " + file + " is missing");
         String version = Files.readString(file, ISO_8859_1).strip();
-        if (!version.equals(FORMAT_VERSION) && !version.equals(PREVIOUS_FORMAT_VERSION)) {
+        if (!SUPPORTED_FORMAT_VERSIONS.contains(version)) {
             throw new IOException("unknown state format version " + version + " in " + directory
-                    + "; this build supports " + PREVIOUS_FORMAT_VERSION + " and " + FORMAT_VERSION);
+                    + "; this build supports " + SUPPORTED_FORMAT_VERSIONS);
         }
         return version;
     }

@@ -76,7 +76,8 @@ public final class Archive implements Closeable {
         this.host = host;
         Set<String> names = new HashSet<>();
         for (String line : new String(manifest, UTF_8).lines().toList()) {
-            String name = removeFingerprints(line);
+            // State formats 1 and 2 list names without fingerprints.
+            String name = line.replaceFirst(" .*", "");
             ArchiveFile file = openFile(directory.resolve(name));
             if (!line.equals(name) && !line.equals(formatManifestLine(file))) {
                 throw new IOException(file.path + " is corrupt or has been replaced by another file");
@@ -91,11 +92,6 @@ public final class Archive implements Closeable {
                 if (!names.contains(String.valueOf(path.getFileName()))) Files.delete(path);
             }
         }
-    }
-
-    /** Returns {@code manifest} as releases up to 0.4.0 read and write it. */
-    public static String removeFingerprints(String manifest) {
-        return manifest.replaceAll(" .*", "");
     }
 
     private static String formatManifestLine(ArchiveFile file) {

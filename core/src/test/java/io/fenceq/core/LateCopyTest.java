@@ -7,8 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.TextFormat;
-import io.fenceq.core.common.Receipt;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -99,22 +97,6 @@ class LateCopyTest {
         broker.restart();
         broker.call(release);
         assertEquals(2, broker.leaseTask("payout").getAttempt());
-    }
-
-    @Test
-    void extensionFromAGatewayOfThePreviousReleaseReplacesTheDeadline() {
-        LeasedTask task = broker.leaseTask("payout");
-        extendLease(task, "lease_millis: 60000");
-        var request = ShardRequest.newBuilder()
-                .setShard(Receipt.parse(task.getReceipt()).shard())
-                .addCallIds(1);
-        request.getRequestBuilder()
-                .getExtendLeaseBuilder()
-                .setReceipt(task.getReceipt())
-                .setLeaseMillis(100);
-        assertTrue(broker.callOwner(request).getResponse().hasExtendLease());
-        broker.advanceMillis(200);
-        assertEquals(1, broker.leaseTasks().size());
     }
 
     @Test

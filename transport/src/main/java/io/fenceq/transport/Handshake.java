@@ -23,7 +23,7 @@ public record Handshake(Purpose purpose, int channelIndex, long clusterId, Strin
     static final int MAGIC = 0x464e4351; // "FNCQ"
 
     /** Covers the frames of every purpose. WireFormatTest fails if an encoding changes while this value does not. */
-    public static final int WIRE_VERSION = 3;
+    public static final int WIRE_VERSION = 4;
 
     /** Returns whether both cluster IDs are known and differ. */
     boolean isOfAnotherCluster(long localClusterId) {
@@ -54,7 +54,8 @@ public record Handshake(Purpose purpose, int channelIndex, long clusterId, Strin
         String refusalReason = readPrintableString(frame);
         if (!refusalReason.isEmpty()) throw new HandshakeException("refused: " + refusalReason);
         if (wireVersion != WIRE_VERSION) {
-            throw new HandshakeException("unsupported wire version " + wireVersion + ", expected " + WIRE_VERSION);
+            throw new HandshakeException("unsupported wire version " + wireVersion + ", expected " + WIRE_VERSION
+                    + "; stop all nodes before starting a release with another wire version");
         }
         int purposeIndex = frame.readUnsignedByte();
         if (purposeIndex >= Purpose.values().length) throw new HandshakeException("unknown purpose " + purposeIndex);

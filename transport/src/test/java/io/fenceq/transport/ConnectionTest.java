@@ -81,7 +81,7 @@ class ConnectionTest {
             output.writeShort(99);
             output.writeShort(0);
             String reply = new String(socket.getInputStream().readAllBytes(), UTF_8);
-            assertTrue(reply.endsWith("unsupported wire version 99, expected 3"), reply);
+            assertTrue(reply.contains("unsupported wire version 99, expected 4; stop all nodes"), reply);
         }
     }
 

@@ -49,7 +49,6 @@ public abstract class RequestOperation extends TimedOperation {
         ChangeRecord outcome = change == null ? null : change.getOutcome();
         ByteString exactId = request.getExactChangeId();
         boolean isOtherChange = outcome != null
-                && !exactId.isEmpty()
                 && !outcome.getExactChangeId().isEmpty()
                 && !outcome.getExactChangeId().equals(exactId);
         return isOtherChange ? requireChange(exactId) : change;

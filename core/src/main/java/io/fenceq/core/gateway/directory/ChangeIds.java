@@ -30,7 +30,7 @@ public final class ChangeIds {
         return identifySubrequest(call, change, false).setRequest(change);
     }
 
-    /** Omits what differs between tries. changeId must stay what release 0.4.0 computes, so it also omits all labels. */
+    /** Omits what differs between tries. changeId is the key of a stored row, so its inputs are part of the row format. */
     private static ShardRequest.Builder identifySubrequest(Call call, Request change, boolean isLookUp) {
         Request.Builder content = change.toBuilder().clearId().clearTimeoutMillis();
         if (content.hasCreateQueue()) content.getCreateQueueBuilder().clearLabels();

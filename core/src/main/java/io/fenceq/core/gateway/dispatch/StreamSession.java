@@ -27,8 +27,6 @@ public final class StreamSession extends Session {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int INITIAL_TASK_BYTES = 16 << 10;
     private static final int TASKS_PER_AVERAGE = 32;
-    /** A stopping worker waits at least this long after a credit in doubt, because an owner of 0.4.0 does not report the end of its notices. */
-    private static final long NOTICE_TIMEOUT_NANOS = 1_000 * MILLISECOND;
 
     public final SessionStream stream;
 
@@ -43,7 +41,6 @@ public final class StreamSession extends Session {
     private int pulledCredits;
     private long maxCredits = Long.MAX_VALUE;
     private int averageTaskBytes = INITIAL_TASK_BYTES;
-    private long noticeDeadlineNanos = Long.MIN_VALUE;
     private boolean mayHaveLostHandOut;
     private @Nullable PollProbes noticeProbes;
     private boolean isStopped;
@@ -171,10 +168,7 @@ public final class StreamSession extends Session {
 
     @Override
     void onCreditsReturned(int credits, boolean isInDoubt) {
-        if (isInDoubt) {
-            noticeDeadlineNanos = pools.context.getNanos() + NOTICE_TIMEOUT_NANOS;
-            expectNotices();
-        }
+        if (isInDoubt) expectNotices();
         pulledCredits -= credits;
         grantCredits(credits);
     }
@@ -190,7 +184,7 @@ public final class StreamSession extends Session {
     }
 
     public void acknowledgeStopIfDue() {
-        if (!isStopAcknowledgmentDue || !pulls.isEmpty() || pools.context.getNanos() < noticeDeadlineNanos) return;
+        if (!isStopAcknowledgmentDue || !pulls.isEmpty()) return;
         if (mayHaveLostHandOut && !checkNoticesComplete()) {
             returnWithheldCredits();
             return;

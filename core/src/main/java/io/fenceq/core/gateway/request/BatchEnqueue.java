@@ -204,9 +204,6 @@ final class BatchEnqueue {
         var batch = EnqueueTasksRequest.newBuilder();
         for (Task task : tasks) {
             task.getRoute().addQueueTo(request).addCallIds(batchCall.id + task.index);
-            // See ShardRequest.queue_ids.
-            if (!task.getKey().equals(first.getKey()))
-                request.setQueueIds(batch.getTasksCount(), -task.getRoute().queueId());
             batch.addTasks(task.request);
         }
         Call part = createPart(tasks, isInDoubt);

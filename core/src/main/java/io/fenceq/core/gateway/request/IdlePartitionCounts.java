@@ -12,7 +12,6 @@ import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.PartitionCoverage;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.TaskCounts;
-import io.fenceq.protocol.v1.TaskState;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -51,10 +50,7 @@ final class IdlePartitionCounts {
 
     private void countPartitions(int shard, Runnable onEnd) {
         List<Long> queueIds = queueIdsByShard.get(shard);
-        var scan = ScanTasks.newBuilder()
-                .setIsCountOnly(true)
-                .setState(TaskState.BLOCKED)
-                .setPageSize(1);
+        var scan = ScanTasks.newBuilder().setIsCountOnly(true);
         router.send(
                 new Call(router.context, Principal.ANONYMOUS, failure -> onEnd.run()),
                 ShardRequest.newBuilder()

@@ -112,10 +112,7 @@ public final class TaskListings {
                     query.hasOrderingKey() ? 1 : route.partitionCount(),
                     (index, onResponse) -> {
                         int shard = route.getShard(position.getPartition() + index);
-                        router.send(call, snapshot.toBuilder().setShard(shard), response -> {
-                            if (response.getIsSnapshotStored()) onResponse.accept(response);
-                            else call.failOnOldOwner(shard);
-                        });
+                        router.send(call, snapshot.toBuilder().setShard(shard), onResponse);
                     },
                     responses -> onPosition.accept(route, position.build()));
         });

@@ -75,9 +75,7 @@ final class TaskPageRepair {
     }
 
     private boolean matchesFilter(TaskStatus task) {
-        // An owner of 0.4.0 also lists a task that has just continued in another queue.
-        return task.getQueue().equals(repair.getQueue())
-                && (!repair.hasOrderingKey() || task.getOrderingKey().equals(repair.getOrderingKey()))
+        return (!repair.hasOrderingKey() || task.getOrderingKey().equals(repair.getOrderingKey()))
                 && TaskErrors.getLastError(task).contains(repair.getErrorContains());
     }
 

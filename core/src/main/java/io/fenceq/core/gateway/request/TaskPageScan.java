@@ -72,16 +72,12 @@ final class TaskPageScan {
         if (query.hasAfterDueMillis()) scan.setAfterDueMillis(position.getAfterDueMillis());
         if (query.hasMoveId())
             scan.setMoveId(position.getMoveId()).setState(PURGED_STATES.get(position.getStateIndex()));
-        int shard = route.getShard(position.getPartition());
         var request = route.addQueueTo(ShardRequest.newBuilder())
-                .setShard(shard)
+                .setShard(route.getShard(position.getPartition()))
                 .setChangeId(position.getSelectionId())
                 .setScanTasks(scan);
-        directory.callPartition(call, List.of(route.name()), request, retry, response -> {
-            if (response.hasMoveId() == query.hasMoveId() && response.hasAfterDueMillis() == query.hasAfterDueMillis())
-                addResponse(position, response);
-            else call.failOnOldOwner(shard);
-        });
+        directory.callPartition(
+                call, List.of(route.name()), request, retry, response -> addResponse(position, response));
     }
 
     private void addResponse(TaskPageToken position, ShardResponse response) {

@@ -8,7 +8,6 @@ import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ScheduledPartition;
 import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListQueuesRequest;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Request;
@@ -96,10 +95,6 @@ public final class TaskSearch {
                         .addAllQueueIds(queueIds)
                         .setRequest(request),
                 response -> {
-                    if (request.getSearchTasks().hasQueue() && !response.getIsQueueFilterApplied()) {
-                        call.fail(ErrorCode.UNAVAILABLE, "a search with a queue needs release 0.4.1 on all brokers");
-                        return;
-                    }
                     pendingCount--;
                     scheduledPartitions.addAll(response.getScheduledPartitionsList());
                     SearchTasksResponse matches = response.getResponse().getSearchTasks();

@@ -84,10 +84,6 @@ public final class Call {
         answer(response.build());
     }
 
-    public void failOnOldOwner(int shard) {
-        fail(ErrorCode.UNAVAILABLE, "the owner of shard " + shard + " runs release 0.4.0; this request needs 0.4.1");
-    }
-
     public void fail(ErrorCode code, String detail) {
         fail(Problems.create(code, detail));
     }

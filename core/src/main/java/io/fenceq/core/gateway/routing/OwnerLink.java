@@ -13,7 +13,6 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.LinkListener;
-import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -61,7 +60,6 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     /** The owner's clock is at least this far ahead of the gateway's, because its frames arrive late. */
     private long ownerClockOffsetMillis;
 
-    private boolean hasOwnerClock;
     private boolean isClosed;
 
     OwnerLink(Router router, OwnerThread owner, PeerConnector peers) {
@@ -85,21 +83,10 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     boolean canSend(ShardRequest request) {
         return hasReceivedFrame
                 || (Enqueues.countTasks(request.getRequest()) == 0
-                        && !request.getRequest().hasRepairTask()
-                        && !mustKeepLease(request));
-    }
-
-    /** An owner of 0.4.0, which its first frame reveals, takes a confirmation for an extension that replaces the deadline. */
-    private static boolean mustKeepLease(ShardRequest request) {
-        var extension = request.getRequest().getExtendLease();
-        return extension.getConfirmOnly() && !extension.getAllowShortening();
+                        && !request.getRequest().hasRepairTask());
     }
 
     void sendSubrequest(Router.Subrequest subrequest) {
-        if (!hasOwnerClock && (isConditionalRepair(subrequest.request) || mustKeepLease(subrequest.request))) {
-            subrequest.call.failOnOldOwner(subrequest.request.getShard());
-            return;
-        }
         // A refusal cannot say "not applied" of a subrequest in doubt, and its retry is likely to be a cheap duplicate.
         Response refusal = subrequest.call.isInDoubt ? null : acquirePermits(subrequest.request);
         if (refusal != null) {
@@ -109,7 +96,8 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         }
         subrequestsById.put(subrequest.request.getId(), subrequest);
         ShardRequest.Builder copy = subrequest.request.toBuilder().setIsInDoubt(subrequest.call.isInDoubt);
-        if (hasOwnerClock) copy.setDeadlineMillis(subrequest.call.deadlineNanos / MILLISECOND + ownerClockOffsetMillis);
+        if (hasReceivedFrame)
+            copy.setDeadlineMillis(subrequest.call.deadlineNanos / MILLISECOND + ownerClockOffsetMillis);
         ShardRequest request = copy.build();
         writer.appendUrgent(request.getSerializedSize()).addRequests(request);
     }
@@ -123,7 +111,6 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     public void onFrame(OwnerFrame frame) {
         if (!hasReceivedFrame) router.failures.recordFirstFrame(incarnation);
         hasReceivedFrame = true;
-        hasOwnerClock = frame.hasOwnerTimeMillis();
         ownerClockOffsetMillis = frame.getOwnerTimeMillis() - getMillis();
         if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordLateAnswer(silentCheckCount);
         silentCheckCount = 0;
@@ -186,17 +173,6 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount >= router.failures.timeout.getCheckCount()) close();
         else if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordSilentLink();
-    }
-
-    /** Returns whether {@code request} is a repair with a condition that an owner of 0.4.0 would ignore. */
-    private static boolean isConditionalRepair(ShardRequest request) {
-        RepairTaskRequest repair = request.getRequest().getRepairTask();
-        return request.hasSelection()
-                || (request.getIsEnqueuedTaskKey() && request.getRequest().hasRepairTask())
-                || repair.hasExpectedAttempt()
-                || repair.hasExpectedScheduleAt()
-                || repair.hasExpectedSuccessorCount()
-                || repair.hasMaxSuccessorId();
     }
 
     private @Nullable Response acquirePermits(ShardRequest request) {

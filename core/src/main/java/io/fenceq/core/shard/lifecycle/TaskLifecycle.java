@@ -333,8 +333,6 @@ public final class TaskLifecycle implements DeadlineHandler {
         releaseDeadLetter(task);
         events.addEvent(
                 task, TaskEvents.createEvent(TaskEvent.Type.CANCELLED, reason).setActor(actor));
-        KeyRow key = findKey(task);
-        if (key != null && isCurrent(key, task)) key.record.setReleaseId(storage.tenure.allocateTaskId());
         finishTask(task, TaskState.CANCELLED);
     }
 
@@ -518,7 +516,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (task.record.isSuccessor) {
             key.removeSuccessor(task);
         } else if (isCurrent(key, task) && key.record.getSuccessorCount() == 0) {
-            key.record.clearCurrentTaskRow().clearCurrentTaskId().clearReleaseId();
+            key.record.clearCurrentTaskRow().clearCurrentTaskId();
             key.markChanged();
         } else if (isCurrent(key, task)) {
             ByteString successorRow =

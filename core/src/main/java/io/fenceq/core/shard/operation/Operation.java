@@ -178,7 +178,7 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
         return requireRow(key, DeduplicationRow::new);
     }
 
-    /** Returns null if {@code changeId} is empty: the request is no change, or its gateway is of release 0.2.0. */
+    /** Returns null if {@code changeId} is empty: the request is no change. */
     public final @Nullable ChangeRow requireChange(ByteString changeId) {
         return changeId.isEmpty() ? null : requireRow(RowKeys.forChange(changeId), ChangeRow::new);
     }

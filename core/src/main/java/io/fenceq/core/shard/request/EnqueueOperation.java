@@ -90,8 +90,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private void requireRows() {
         for (int i = 0; i < tasks.size(); i++) {
-            items.add(new Item(
-                    tasks.get(i), Math.abs(request.getQueueIds(i)), request.getGroupId(), request.getCallIds(i)));
+            items.add(new Item(tasks.get(i), request.getQueueIds(i), request.getGroupId(), request.getCallIds(i)));
             hasDeduplication |= tasks.get(i).hasDeduplication();
         }
         requireDiscardedTaskKeys();
@@ -280,10 +279,9 @@ final class EnqueueOperation extends RequestOperation {
 
     private EnqueueTaskResponse enqueue(Item item) {
         DeduplicationRow deduplication = item.deduplication;
-        int storedPrefix = item.task.record.enqueueCallIdPrefix;
         boolean isApplied = item.task.exists()
                 && isOwnEffect(item.task.record.enqueueCallId, item.callId)
-                && (storedPrefix == 0 || storedPrefix == request.getCallIdPrefix());
+                && item.task.record.enqueueCallIdPrefix == request.getCallIdPrefix();
         DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);
         if (original != null) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);

@@ -218,10 +218,10 @@ final class ReceiptOperation extends RequestOperation {
         if (isWaiting()) return;
         if (!isHandOut) shard.lifecycle.setAttemptConfirmed(task, true);
         long leaseMillis = extension.hasLeaseMillis() ? extension.getLeaseMillis() : task.record.leaseMillis;
-        if (allowsShortening(extension))
+        if (extension.getAllowShortening())
             shard.lifecycle.replaceLease(task, leaseMillis, computeExtensionId(extension.getRequestIdBytes()));
         // A hand-out needs its lease even if it is a copy that replaceLease ignores.
-        if (!allowsShortening(extension) || isHandOut) shard.lifecycle.extendLease(task, leaseMillis);
+        if (!extension.getAllowShortening() || isHandOut) shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
                 .setReceipt(task.formatReceipt())
                 .setLeaseMillis(leaseMillis);
@@ -230,12 +230,6 @@ final class ReceiptOperation extends RequestOperation {
         if (task.body != null)
             shard.tenure.afterCommit(() -> task.releaseBodyIfLeased(receipt.taskId(), receipt.attempt()));
         replyAfterCommit(Response.newBuilder().setExtendLease(response));
-    }
-
-    /** A gateway of 0.4.0, which has no call_id_prefix, sends ChangeMessageVisibility without allow_shortening. */
-    private boolean allowsShortening(ExtendLeaseRequest extension) {
-        return extension.getAllowShortening()
-                || (request.getCallIdPrefix() == 0 && extension.hasLeaseMillis() && !extension.getReturnTask());
     }
 
     /** Returns whether the attempt may be handed out again. Otherwise the operation is waiting or has been answered. */

@@ -50,7 +50,7 @@ final class ScanTasksOperation extends RequestOperation {
     public void run() {
         if (scan.hasSnapshotId() && !requireSnapshotId()) return;
         if (scan.getIsSnapshotOnly()) {
-            replyAfterCommit(ShardResponse.newBuilder().setIsSnapshotStored(true));
+            replyAfterCommit(ShardResponse.newBuilder());
             return;
         }
         QueuePartition partition = requirePartitionOrReject();
@@ -138,17 +138,7 @@ final class ScanTasksOperation extends RequestOperation {
         if (snapshotId == 0) return true;
         var selection =
                 TaskSelection.newBuilder().setQueueId(request.getQueueIds(0)).setSnapshotId(snapshotId);
-        if (scan.hasMoveId()) return TaskSelections.includesTask(selection.build(), task.record);
-        return TaskSelections.includesTask(selection.setState(scan.getState()).build(), task.record)
-                && !isReleasedSinceSnapshot(task);
-    }
-
-    /** An owner of 0.4.0 records only this change of state. */
-    private boolean isReleasedSinceSnapshot(TaskRow task) {
-        boolean holdsKey = task.hasOrderingKey()
-                && !task.isScheduled()
-                && task.getState() != TaskState.WAITING
-                && task.getState() != TaskState.DEAD_LETTERED;
-        return holdsKey && requireKey(task.record.keyRow).record.getReleaseId() > snapshotId;
+        if (!scan.hasMoveId()) selection.setState(scan.getState());
+        return TaskSelections.includesTask(selection.build(), task.record);
     }
 }

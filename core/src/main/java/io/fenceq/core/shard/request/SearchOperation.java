@@ -102,7 +102,6 @@ final class SearchOperation extends RequestOperation {
         if (isWaiting()) return;
         replyAfterCommit(ShardResponse.newBuilder()
                 .setResponse(Response.newBuilder().setSearchTasks(result))
-                .setIsQueueFilterApplied(true)
                 .addAllScheduledPartitions(findScheduledPartitions()));
     }
 

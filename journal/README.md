@@ -20,6 +20,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
 | [Spacing store requests](request-pacing.md) | When an owner sends a store request |
 | [Dispatch](dispatch.md) | Matching tasks and workers across brokers |
+| [Missed turns](missed-turns.md) | Why no subscribed queue starves |
 | [One ordering group of many queues](shared-group.md) | 40,000 queues with 48 partitions each |
 | [Rate limits](rate-limits.md) | One limit over many partitions and queues |
 | [Overload](overload.md) | The earlier designs of admission control |

@@ -117,6 +117,7 @@ public final class Simulation {
         }
         if (profile != Profile.ALL_FAULTS) {
             scheduler.runFor(SETTLING_NANOS);
+            cluster.getCheckers().startStarvationCheck();
             workload.checkSaturation();
             awaitDrain(workload);
         }

@@ -5,7 +5,9 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.admission.WorkScheduler;
 import io.fenceq.core.common.Context;
@@ -31,8 +33,12 @@ final class Dispatcher {
     /** So few ready tasks need no admission, unless they are retries. */
     private static final int MIN_BACKLOG = 64;
 
+    /** The other partitions can have filled the limits on hand-outs in progress while a credit was held. */
+    private static final int HELD_CREDIT_LIMIT_FACTOR = 2;
+
     final Context context;
-    final SelectorIndex index = new SelectorIndex(text -> new Selector(text, this));
+    private final MissedTurns missedTurns = new MissedTurns(this);
+    final SelectorIndex index = new SelectorIndex(text -> new Selector(text, this), missedTurns::removePartition);
     final PollTurns pollTurns = new PollTurns(index);
     private final AnswerLatency localLatency = new AnswerLatency(MILLISECOND);
     private final AnswerLatency remoteLatency = new AnswerLatency(5 * MILLISECOND);
@@ -68,6 +74,7 @@ final class Dispatcher {
     void setSlowGroups(List<Integer> groups) {
         slowGroups = groups;
         index.reclassifyPartitions();
+        missedTurns.reviewHeldPulls();
     }
 
     boolean hasSlowGroups() {
@@ -102,6 +109,7 @@ final class Dispatcher {
 
     void markReady(QueuePartition partition) {
         index.markReady(partition);
+        missedTurns.endWait(partition);
     }
 
     Subscriber subscribe(GatewayConnection connection, PoolSubscription pool) {
@@ -129,6 +137,7 @@ final class Dispatcher {
         markChanged(subscription);
         if (subscription.hasSubscribers()) return;
         subscription.activeSelectors.clear();
+        missedTurns.removeSubscription(subscription);
         subscriptionsBySelectors.remove(subscription.selectors);
         for (Selector selector : subscription.selectors) {
             if (selector.removeSubscription(subscription)) index.removeSelector(selector);
@@ -187,8 +196,10 @@ final class Dispatcher {
 
     void dispatchTasks() {
         updateSelectors();
-        if (!throttledSubscriptions.isEmpty() && hasCapacity()) {
-            throttledSubscriptions.forEach(this::markChanged);
+        if (!throttledSubscriptions.isEmpty() && hasCapacity(1)) {
+            // The first one would otherwise take all capacity each time.
+            Iterables.skip(throttledSubscriptions, 1).forEach(this::markChanged);
+            markChanged(throttledSubscriptions.iterator().next());
             throttledSubscriptions.clear();
         }
         while (!changedSelectors.isEmpty() || !changedSubscriptions.isEmpty()) {
@@ -216,38 +227,64 @@ final class Dispatcher {
     }
 
     private void leaseTasks(Subscription subscription) {
-        while (subscription.hasCredits()) {
-            if (subscription.findReadySelector() == null) break;
-            PendingPull nextPull = subscription.getNextPull();
-            boolean defersSlowGroups = nextPull.getPull().getDefersSlowGroups();
-            boolean isSlow = nextPull.allowsSlowGroups()
-                    && (defersSlowGroups ? subscription.findReadySelector(false) == null : subscription.takeSlowTurn());
-            if (isSlow && defersSlowGroups && subscription.awaitPages(false) > 0) break;
-            Selector selector = subscription.findReadySelector(isSlow);
-            if (selector == null) {
-                subscription.getNextPull().returnUnusedCredits();
-                continue;
-            }
-            QueuePartition partition = selector.rotatePartitions(isSlow);
-            subscription.rotateSelector(selector);
-            if (!hasCapacity()) {
+        PendingPull heldPull = missedTurns.releasePull(subscription);
+        if (heldPull != null && hasCapacity(HELD_CREDIT_LIMIT_FACTOR) && heldPull.checkWritable())
+            serveMissedTurn(heldPull);
+        while (subscription.hasCredits() && subscription.findReadySelector() != null) {
+            if (!hasCapacity(1)) {
                 throttledSubscriptions.add(subscription);
                 return;
             }
-            PendingPull pull = isSlow ? null : pollTurns.findPull(partition);
-            if (pull == null) pull = subscription.getNextPull();
-            if (!pull.subscriber.connection.isWritable()) {
-                // The gateway pulls again once it has read this answer, and so everything before it.
-                pull.returnUnusedCredits();
-            } else if (!leaseTask(partition, pull)) {
-                index.markLoading(partition);
-            } else {
-                index.endTurn(partition);
-                if (pull.getPull().getAllowsPrefetch()) pollTurns.requestPull(partition);
-            }
+            PendingPull pull = subscription.getNextPull();
+            if (pull.checkWritable() && !serveMissedTurn(pull) && !serveRegularTurn(pull)) break;
         }
         if (subscription.hasCredits()) subscription.getNextPull().endTurn();
         subscription.returnImmediatePulls();
+    }
+
+    /** Returns false if no partition is owed the next credit of {@code pull}. */
+    @CanIgnoreReturnValue
+    private boolean serveMissedTurn(PendingPull pull) {
+        QueuePartition partition = missedTurns.findPartition(pull);
+        if (partition == null) return false;
+        if (missedTurns.isWaiting(partition)) missedTurns.holdPull(pull, partition);
+        else if (!partition.readyTasks.isDispatchable()) index.removePartition(partition);
+        else pull.subscriber.subscription.missedTurns.isRegularTurn = serveTurn(partition, pull, pull);
+        return true;
+    }
+
+    /** Returns false if {@code pull} must await the partitions that are loading. */
+    private boolean serveRegularTurn(PendingPull pull) {
+        Subscription subscription = pull.subscriber.subscription;
+        boolean defersSlowGroups = pull.getPull().getDefersSlowGroups();
+        boolean isSlow = pull.allowsSlowGroups()
+                && (defersSlowGroups ? subscription.findReadySelector(false) == null : subscription.takeSlowTurn());
+        if (isSlow && defersSlowGroups && subscription.awaitPages(false) > 0) return false;
+        Selector selector = subscription.findReadySelector(isSlow);
+        if (selector == null) {
+            pull.returnUnusedCredits();
+            return true;
+        }
+        QueuePartition partition = selector.rotatePartitions(isSlow);
+        subscription.rotateSelector(selector);
+        subscription.missedTurns.isRegularTurn = false;
+        PendingPull pollPull = isSlow ? null : pollTurns.findPull(partition);
+        serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
+        return true;
+    }
+
+    /** Returns whether {@code partition} has used the turn that {@code pull} gave it, by leasing a task to {@code recipient}. */
+    @CanIgnoreReturnValue
+    private boolean serveTurn(QueuePartition partition, PendingPull pull, PendingPull recipient) {
+        if (!leaseTask(partition, recipient)) {
+            index.markLoading(partition);
+            missedTurns.addTurn(pull.subscriber.subscription, partition);
+            return false;
+        }
+        index.endTurn(partition);
+        missedTurns.removePartition(partition);
+        if (recipient.getPull().getAllowsPrefetch()) pollTurns.requestPull(partition);
+        return true;
     }
 
     private void returnOldPulls() {
@@ -267,9 +304,9 @@ final class Dispatcher {
                 .flatMap(subscription -> Streams.stream(subscription.announcer.getSubscribers()));
     }
 
-    private boolean hasCapacity() {
-        return reservedBytes <= context.options.maxPendingBytes()
-                && reservedCount < context.options.maxPendingEnqueues();
+    private boolean hasCapacity(long limitFactor) {
+        return reservedBytes <= limitFactor * context.options.maxPendingBytes()
+                && reservedCount < limitFactor * context.options.maxPendingEnqueues();
     }
 
     /** Returns false if the partition must wait. It is then marked as ready later. */

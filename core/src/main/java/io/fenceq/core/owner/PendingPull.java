@@ -45,6 +45,23 @@ final class PendingPull implements LeaseGrant {
         return !pull.getExcludesSlowGroups() && !(pull.getDefersSlowGroups() && leasedBytes > 0);
     }
 
+    /** A pull that only falls back on slow store groups is not held for one. */
+    boolean acceptsMissedSlowTurn() {
+        return !pull.getExcludesSlowGroups() && !pull.getDefersSlowGroups();
+    }
+
+    boolean hasOneCredit() {
+        return unusedCredits == 1;
+    }
+
+    boolean hasTasks() {
+        return leasedBytes > 0;
+    }
+
+    private boolean isAtSizeLimit() {
+        return pull.getMaxBytes() > 0 && leasedBytes >= pull.getMaxBytes();
+    }
+
     boolean isWaitingPoll() {
         return !isImmediate && !pull.getAllowsPrefetch();
     }
@@ -81,7 +98,7 @@ final class PendingPull implements LeaseGrant {
         leasedBytes += bodyBytes + metadataBytes;
         dispatcher.reserveHandOut(bodyBytes);
         if (unusedCredits == 0) dispatcher.removePull(this);
-        else if (pull.getMaxBytes() > 0 && leasedBytes >= pull.getMaxBytes()) returnUnusedCredits();
+        else if (isAtSizeLimit()) returnUnusedCredits();
         else if (++turnTaskCount == MAX_TASKS_PER_TURN) endTurn();
     }
 
@@ -116,6 +133,13 @@ final class PendingPull implements LeaseGrant {
         returnUnusedCredits();
     }
 
+    /** Returns false, and the unused credits, while the gateway does not read. It pulls again once it has read that answer. */
+    boolean checkWritable() {
+        if (subscriber.connection.isWritable()) return true;
+        returnUnusedCredits();
+        return false;
+    }
+
     /** The gateway needs the unused credits elsewhere. */
     void recall() {
         if (unusedCredits > 0) prefetcher.allowReplacement();
@@ -124,6 +148,8 @@ final class PendingPull implements LeaseGrant {
 
     void returnUnusedCredits() {
         if (unusedCredits == 0) return;
+        if (isAtSizeLimit() || (hasTasks() && !pull.getAllowsPrefetch()))
+            subscriber.subscription.missedTurns.recordEarlyPullEnd();
         returnCredits(unusedCredits, false);
         addUnusedCredits(-unusedCredits);
         dispatcher.removePull(this);

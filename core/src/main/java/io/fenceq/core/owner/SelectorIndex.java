@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -30,6 +31,7 @@ final class SelectorIndex {
             Comparator.comparing(Position::queueName).thenComparingLong(Position::sequence);
 
     private final Function<String, Selector> selectorFactory;
+    private final Consumer<QueuePartition> removalListener;
     private final Map<String, Selector> selectorsByName = new HashMap<>();
     private final Map<String, Selector> selectorsByPrefix = new HashMap<>();
     private final SortedMultiset<Integer> prefixLengths = TreeMultiset.create();
@@ -40,8 +42,9 @@ final class SelectorIndex {
 
     private long nextSequence;
 
-    SelectorIndex(Function<String, Selector> selectorFactory) {
+    SelectorIndex(Function<String, Selector> selectorFactory, Consumer<QueuePartition> removalListener) {
         this.selectorFactory = selectorFactory;
+        this.removalListener = removalListener;
     }
 
     List<Selector> findSelectors(String queueName) {
@@ -91,6 +94,7 @@ final class SelectorIndex {
         if (entry == null) return;
         entriesByPosition.remove(entry.position);
         for (Selector selector : entry.selectors) selector.removePartition(partition);
+        removalListener.accept(partition);
     }
 
     /** Call when the slow store groups have changed. */

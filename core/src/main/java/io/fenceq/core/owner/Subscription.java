@@ -18,10 +18,14 @@ final class Subscription {
     final List<Selector> selectors;
     final Announcer announcer;
     final Prefetcher prefetcher;
+    final MissedTurns.SubscriptionTurns missedTurns = new MissedTurns.SubscriptionTurns();
 
     // Pulls with unused credits, in the order in which they are served.
     private final Set<PendingPull> localPulls = new LinkedHashSet<>(2);
     private final Set<PendingPull> remotePulls = new LinkedHashSet<>(2);
+
+    /** It waits for a missed turn, and is in neither set above, so the other tasks are announced. */
+    private @Nullable PendingPull heldPull;
 
     // Maintained by Selector. The active ones are served round-robin; the idle ones must be told of new credits.
     final Set<Selector> activeSelectors = new LinkedHashSet<>(2);
@@ -64,21 +68,48 @@ final class Subscription {
     }
 
     void addPull(PendingPull pull) {
-        getPulls(pull).add(pull);
         if (pull.isImmediate()) countImmediatePull();
+        offerCredits(pull);
+        announcer.recordPull(pull.subscriber);
+    }
+
+    boolean hasHeldPull() {
+        return heldPull != null;
+    }
+
+    void holdPull(PendingPull pull) {
+        checkState(
+                heldPull == null && getPulls(pull).remove(pull),
+                "pullId=%s cannot be held",
+                pull.getPull().getPullId());
+        heldPull = pull;
+    }
+
+    /** Returns the pull that was held, or null. */
+    @Nullable
+    PendingPull releasePull() {
+        PendingPull pull = heldPull;
+        heldPull = null;
+        if (pull != null) offerCredits(pull);
+        return pull;
+    }
+
+    private void offerCredits(PendingPull pull) {
+        getPulls(pull).add(pull);
         while (!idleSelectors.isEmpty()) {
             Selector selector = idleSelectors.iterator().next();
             idleSelectors.remove(selector);
             selector.addCreditHolder(this);
         }
-        announcer.recordPull(pull.subscriber);
     }
 
     void removePull(PendingPull pull) {
-        checkState(
-                getPulls(pull).remove(pull),
-                "pullId=%s has no unused credits",
-                pull.getPull().getPullId());
+        if (pull.equals(heldPull)) heldPull = null;
+        else
+            checkState(
+                    getPulls(pull).remove(pull),
+                    "pullId=%s has no unused credits",
+                    pull.getPull().getPullId());
         if (pull.isImmediate()) immediatePullCount--;
     }
 

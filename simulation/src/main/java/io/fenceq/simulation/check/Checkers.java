@@ -31,6 +31,7 @@ public final class Checkers {
     private final Scheduler scheduler;
     private final CommittedState state;
     private final List<Invariant> invariants;
+    private final NoStarvedQueue noStarvedQueue;
     private final Map<ErrorCode, Integer> enqueueErrorCounts = new EnumMap<>(ErrorCode.class);
 
     private boolean areClocksAccurate = true;
@@ -38,6 +39,7 @@ public final class Checkers {
     public Checkers(Scheduler scheduler, SimulatedStore store) {
         this.scheduler = scheduler;
         state = new CommittedState(store.getState(), store.getLayout().getShardCount());
+        noStarvedQueue = new NoStarvedQueue(state, scheduler);
         // ConsistentRows comes first, because it reads the bodies for DurableEnqueue.
         invariants = List.of(
                 new ConsistentRows(),
@@ -50,6 +52,7 @@ public final class Checkers {
                 new ScheduledTasks(scheduler),
                 new DeduplicationWindows(state, scheduler, () -> areClocksAccurate),
                 new RateLimits(state, scheduler, () -> areClocksAccurate),
+                noStarvedQueue,
                 new PayloadReads(state),
                 new QueueLabels(state),
                 new ChangesApplyOnce(state),
@@ -63,12 +66,18 @@ public final class Checkers {
         scheduler = previous.scheduler;
         state = new CommittedState(store.getState(), store.getLayout().getShardCount());
         state.addKnownQueuesAndEnqueues(previous.state);
-        invariants = List.of(new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state));
+        noStarvedQueue = new NoStarvedQueue(state, scheduler);
+        invariants = List.of(new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue);
         store.setCommitListener(this::checkCommit);
     }
 
     public void setClocksAccurate(boolean areClocksAccurate) {
         this.areClocksAccurate = areClocksAccurate;
+    }
+
+    /** Call once no fault keeps an owner from a worker or from the store. */
+    public void startStarvationCheck() {
+        noStarvedQueue.start();
     }
 
     public CommittedState getState() {
@@ -98,7 +107,10 @@ public final class Checkers {
                 .toList();
         return response -> {
             for (Consumer<Response> check : checks) check.accept(response);
-            for (LeasedTask task : response.getLeaseTasks().getTasksList()) checkHandOut(clientName, task, false);
+            for (LeasedTask task : response.getLeaseTasks().getTasksList()) {
+                checkHandOut(clientName, task, false);
+                noStarvedQueue.checkTurns(clientName, request.getLeaseTasks().getQueuesList(), task);
+            }
             if (response.getExtendLease().hasTask())
                 checkHandOut(clientName, response.getExtendLease().getTask(), false);
             for (int index = 0; index < enqueues.size(); index++) {
@@ -141,6 +153,7 @@ public final class Checkers {
         private final Link<ServerFrame> link;
         private final Map<Long, Consumer<Response>> checksByRequestId = new HashMap<>();
         private final Set<AttemptId> claimedAttempts = new HashSet<>();
+        private List<String> selectors = List.of();
         private long credits;
         private boolean isUnsubscribed;
         private boolean isClosed;
@@ -152,6 +165,7 @@ public final class Checkers {
 
         void observeClientFrame(ClientFrame frame) {
             credits += frame.getCredits();
+            if (frame.hasSubscription()) selectors = frame.getSubscription().getQueuesList();
             for (Request request : frame.getRequestsList())
                 checksByRequestId.put(request.getId(), observeRequest(clientName, request));
         }
@@ -169,6 +183,7 @@ public final class Checkers {
                         "%s was pushed after its claim",
                         AttemptId.of(task));
                 checkHandOut(clientName, task, true);
+                noStarvedQueue.checkTurns(clientName, selectors, task);
             }
             for (Response response : frame.getResponsesList()) {
                 Consumer<Response> check = checksByRequestId.remove(response.getId());

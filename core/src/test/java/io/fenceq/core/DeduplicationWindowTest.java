@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationWindowTest {
+    private static final String PURGE =
+            "repair_tasks {queue: 'q' action: CANCEL successors: RELEASE_SUCCESSORS all_states: true ";
+
     private final SingleBroker broker = new SingleBroker();
 
     @BeforeEach
@@ -261,6 +264,43 @@ class DeduplicationWindowTest {
     void deduplicatesWithinOneBatch() {
         broker.call("enqueue_tasks {tasks {" + formatTask("first") + "} tasks {" + formatTask("repeat") + "}}");
         assertEquals(List.of("first"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    void endsTheWindowOfAPurgedTask(long millisAfterPurge) {
+        enqueueTask("first");
+        broker.call(PURGE + "request_id: 'purge'}");
+        broker.advanceMillis(millisAfterPurge);
+        broker.restart();
+
+        assertFalse(enqueueTask("corrected").getDuplicate());
+        broker.call(PURGE + "request_id: 'purge'}");
+        assertEquals("corrected", enqueueTask("repeat").getOriginal().getTaskKey());
+        assertEquals(List.of("corrected"), broker.drainTasks());
+    }
+
+    @Test
+    void keepsTheWindowOfATaskThatWasCompletedBeforeAPurge() {
+        enqueueTask("first");
+        assertEquals(List.of("first"), broker.drainTasks());
+        broker.call(PURGE + "}");
+
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    @Test
+    void neitherDiscardsNorCreatesATaskWhileAPurgeHasNotReachedTheFirst() {
+        broker.enqueueTasks("q", "b", "other");
+        enqueueTask("first");
+        String pageToken = broker.call(PURGE + "request_id: 'purge' page_size: 1}")
+                .getRepairTasks()
+                .getNextPageToken();
+        broker.assertFails(UNAVAILABLE, "enqueue_task {" + formatTask("corrected") + "}");
+        broker.call(PURGE + "request_id: 'purge' page_token: '" + pageToken + "'}");
+
+        assertFalse(enqueueTask("corrected").getDuplicate());
+        assertEquals(List.of("corrected"), broker.drainTasks());
     }
 
     @Test

@@ -40,6 +40,29 @@ class SharedDelayTest {
         assertEquals(List.of("shared"), broker.drainTasks());
     }
 
+    @Test
+    void countsTheWaitingTasksWhoseSharedDelayHasNotEnded() {
+        broker.createQueue("q", "shared_delay_millis: 60000");
+        for (String taskKey : List.of("current", "a1", "a2")) enqueueTask(taskKey, "a", "use_shared_delay: true");
+        enqueueTask("plain", "a", "");
+        broker.advanceMillis(30_000);
+        for (String taskKey : List.of("a3", "a4", "a5")) enqueueTask(taskKey, "a", "use_shared_delay: true");
+        assertEquals(5, getDelayedWaitingCount());
+
+        broker.call("repair_task {queue: 'q' task_key: 'a4' ordering_key: 'a' action: CANCEL"
+                + " successors: RELEASE_SUCCESSORS}");
+        broker.restart();
+        assertEquals(4, getDelayedWaitingCount());
+        broker.advanceMillis(31_000);
+        assertEquals(2, getDelayedWaitingCount());
+        setSharedDelay(10_000);
+        assertEquals(0, getDelayedWaitingCount());
+    }
+
+    private long getDelayedWaitingCount() {
+        return broker.call("get_queue {queue: 'q'}").getGetQueue().getDelayedWaitingCount();
+    }
+
     private void enqueueTask(String taskKey, String orderingKey, String fields) {
         broker.call("enqueue_task {queue: 'q' task_key: '%s' ordering_key: '%s' payload: 'payload of %s' %s}"
                 .formatted(taskKey, orderingKey, taskKey, fields));

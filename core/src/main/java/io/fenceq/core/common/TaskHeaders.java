@@ -1,6 +1,7 @@
 package io.fenceq.core.common;
 
 import com.google.common.base.Utf8;
+import java.util.List;
 import java.util.Map;
 
 /** The size of a task's headers, as their limit counts it. */
@@ -8,20 +9,29 @@ public final class TaskHeaders {
     /** Followed by a header's name, it names the header with the type of that SQS message attribute. */
     public static final String TYPE_PREFIX = "sqs:type:";
 
-    /** The SQS adapter adds it to a dead letter, whose other headers may have reached the limits. */
     public static final String SOURCE_QUEUE = "sqs:sourceQueue";
+    public static final String SOURCE_RECEIVE_COUNT = "sqs:sourceReceiveCount";
+    public static final String TRACE = "sqs:traceHeader";
 
-    private static final int MAX_QUEUE_NAME_BYTES = 255;
+    /** The SQS adapter adds these to a task whose other headers may have reached the limits. */
+    private static final List<String> EXEMPT_NAMES = List.of(SOURCE_QUEUE, SOURCE_RECEIVE_COUNT, TRACE);
+
+    public static final int MAX_EXEMPT_VALUE_BYTES = 256;
 
     private TaskHeaders() {}
 
     public static int countHeaders(Map<String, String> headers) {
-        String sourceQueue = headers.get(SOURCE_QUEUE);
-        return headers.size() - (sourceQueue != null && isExempt(SOURCE_QUEUE, sourceQueue) ? 1 : 0);
+        int headerCount = headers.size();
+        if (headerCount == 0) return 0;
+        for (String name : EXEMPT_NAMES) {
+            String value = headers.get(name);
+            if (value != null && isExempt(name, value)) headerCount--;
+        }
+        return headerCount;
     }
 
     private static boolean isExempt(String name, String value) {
-        return name.equals(SOURCE_QUEUE) && Utf8.encodedLength(value) <= MAX_QUEUE_NAME_BYTES;
+        return EXEMPT_NAMES.contains(name) && Utf8.encodedLength(value) <= MAX_EXEMPT_VALUE_BYTES;
     }
 
     public static boolean isBinaryType(String type) {

@@ -33,7 +33,8 @@ import java.util.Arrays;
  * key/{digest}                       KeyRecord; the digest is of the group ID and the ordering key
  * task/{digest}                      TaskRecord; the digest is of the queue ID and the task key
  * deduplication/{digest}             DeduplicationRecord; the digest is of the queue ID and the deduplication ID,
- *                                    or of the inverted queue ID and the task key of a discarded enqueue
+ *                                    or of the inverted queue ID and the task key of a discarded enqueue. The row of
+ *                                    the empty deduplication ID has the snapshot ID of the latest purge
  * change/{changeId}                  ChangeRecord
  * change/{digest}                    DeduplicationRecord of an ordering key's latest cancellation; the digest is the key's
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
@@ -106,6 +107,11 @@ public final class RowKeys {
 
     public ByteString forDeduplication(long queueId, String deduplicationId) {
         return digestKey(DEDUPLICATION, queueId, deduplicationId);
+    }
+
+    /** No enqueue has an empty deduplication ID. */
+    public ByteString forLatestPurge(long queueId) {
+        return forDeduplication(queueId, "");
     }
 
     public ByteString forDiscardedTaskKey(long queueId, String taskKey) {

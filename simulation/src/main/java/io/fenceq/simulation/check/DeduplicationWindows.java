@@ -7,15 +7,21 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** A deduplication ID yields one task per window and partition, and discards no task after the window. */
+/**
+ * A deduplication ID yields one task per window and partition, and discards no task after the window. A purge ends the
+ * window of a task that is cancelled, or whose key has expired.
+ */
 final class DeduplicationWindows implements Invariant {
     /** Covers the rounding of two clocks to milliseconds. */
     private static final long TOLERANCE_MILLIS = 2;
@@ -29,6 +35,7 @@ final class DeduplicationWindows implements Invariant {
     private final Scheduler scheduler;
     private final BooleanSupplier areClocksAccurate;
     private final Map<String, Long> firstRequestMillisByTaskKey = new HashMap<>();
+    private final Set<String> purgedQueues = new HashSet<>();
     private final Map<Scope, CommittedTask> latestTasksByScope = new HashMap<>();
     private final Map<CommittedTask, WindowEnd> windowEndsByTask = new HashMap<>();
 
@@ -57,6 +64,8 @@ final class DeduplicationWindows implements Invariant {
                         task.request.getDeduplication().getId()),
                 task);
         if (previous == null || !areClocksAccurate.getAsBoolean()) return;
+        if (purgedQueues.contains(task.request.getQueue())
+                && (previous.record.getState() == TaskState.CANCELLED || previous.isExpired())) return;
         long earliestEndMillis = requireNonNull(firstRequestMillisByTaskKey.get(previous.taskKey))
                 + previous.request.getDeduplication().getWindowMillis();
         checkInvariant(
@@ -68,6 +77,8 @@ final class DeduplicationWindows implements Invariant {
 
     @Override
     public Consumer<Response> observeRequest(Request request) {
+        if (request.getRepairTasks().getAllStates())
+            purgedQueues.add(request.getRepairTasks().getQueue());
         List<EnqueueTaskRequest> enqueues = CommittedState.getEnqueues(request);
         if (enqueues.isEmpty()) return ANY_RESPONSE;
         long requestMillis = getTimeMillis();

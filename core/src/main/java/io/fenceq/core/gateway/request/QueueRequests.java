@@ -197,6 +197,8 @@ public final class QueueRequests {
                 .putAllLabels(queue.getLabelsMap());
         for (PartitionStatus partition : state.partitions()) {
             result.addPartitions(partition.getPartition());
+            if (partition.getDelayedWaitingCount() > 0)
+                result.setDelayedWaitingCount(result.getDelayedWaitingCount() + partition.getDelayedWaitingCount());
             for (FieldDescriptor field : TaskCounts.getDescriptor().getFields()) {
                 counts.setField(
                         field,

@@ -562,6 +562,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         }
         partition.counters.recordBodySize(task.record.bodyBytes);
         partition.counters.moveTask(previousState, state);
+        partition.sharedDelay.moveTask(task, previousState, state);
     }
 
     private static void setCurrent(KeyRow key, TaskRow task) {

@@ -247,6 +247,7 @@ public final class QueuePartition extends Row {
         return PartitionStatus.newBuilder()
                 .setVersion(descriptor.getVersion())
                 .setCounts(counters.createTaskCounts())
+                .setDelayedWaitingCount(sharedDelay.countDelayedWaitingTasks())
                 .setPartition(Partition.newBuilder()
                         .setOwner(storage.context.nodeName)
                         .setShard(storage.getShardId())
@@ -261,7 +262,7 @@ public final class QueuePartition extends Row {
         PartitionRecord record = RowValues.parseValue(PartitionRecord.parser(), value);
         counters.decode(record);
         readyTasks.decode(record);
-        sharedDelay.hasOutdatedDelays = record.getHasOutdatedDelays();
+        sharedDelay.decode(record);
         hasDiscardedTaskKeys = !record.hasHasDiscardedTaskKeys() || record.getHasDiscardedTaskKeys();
         countedTotals = computeTotals();
     }
@@ -288,9 +289,8 @@ public final class QueuePartition extends Row {
             mutations.put(descriptorKey, descriptor.toByteArray(), Mutations.NEVER_EXPIRES);
             storedVersion = descriptor.getVersion();
         }
-        var record = PartitionRecord.newBuilder()
-                .setHasOutdatedDelays(sharedDelay.hasOutdatedDelays)
-                .setHasDiscardedTaskKeys(hasDiscardedTaskKeys);
+        var record = PartitionRecord.newBuilder().setHasDiscardedTaskKeys(hasDiscardedTaskKeys);
+        sharedDelay.encode(record);
         counters.encode(record);
         readyTasks.encode(record);
         storage.resources.rowEncoder.putRow(mutations, recordKey, record.build()::writeTo);

@@ -1,8 +1,10 @@
 package io.fenceq.core.shard.partition;
 
+import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a queue's {@code sharedDelayMillis} to one partition. After a change, the delayed tasks are rescheduled page by
@@ -16,6 +18,9 @@ public final class SharedDelay {
 
     private int passCount;
 
+    /** Null until it is needed, because most partitions have no shared delay. */
+    private @Nullable DelayedWaitingTasks waitingTasks;
+
     SharedDelay(QueuePartition partition) {
         this.partition = partition;
     }
@@ -26,6 +31,39 @@ public final class SharedDelay {
         if (startMillis == 0 || !partition.getSettings().hasSharedDelayMillis()) return ownDueMillis;
         long delayMillis = partition.getSettings().getSharedDelayMillis();
         return delayMillis == 0 ? 0 : startMillis + delayMillis;
+    }
+
+    /** Call with each change of a task's state. */
+    public void moveTask(TaskRow task, TaskState from, TaskState to) {
+        long startMillis = task.record.sharedDelayStartMillis;
+        if (startMillis == 0) return;
+        if (from == TaskState.WAITING && waitingTasks != null) waitingTasks.removeTask(startMillis);
+        long delayMillis = partition.getSettings().getSharedDelayMillis();
+        if (to != TaskState.WAITING || delayMillis == 0) return;
+        if (waitingTasks == null) waitingTasks = new DelayedWaitingTasks();
+        waitingTasks.addTask(startMillis, delayMillis, getShardTimeMillis());
+    }
+
+    long countDelayedWaitingTasks() {
+        return waitingTasks == null
+                ? 0
+                : waitingTasks.countTasks(partition.getSettings().getSharedDelayMillis(), getShardTimeMillis());
+    }
+
+    private long getShardTimeMillis() {
+        return partition.partitions.storage.tenure.getShardTimeMillis();
+    }
+
+    void decode(PartitionRecord record) {
+        hasOutdatedDelays = record.getHasOutdatedDelays();
+        if (record.getDelayBucketsCount() == 0) return;
+        waitingTasks = new DelayedWaitingTasks();
+        waitingTasks.decode(record);
+    }
+
+    void encode(PartitionRecord.Builder record) {
+        record.setHasOutdatedDelays(hasOutdatedDelays);
+        if (waitingTasks != null) waitingTasks.encode(record);
     }
 
     void onSettingsChanged(QueueSettings oldSettings) {

@@ -45,6 +45,7 @@ final class EnqueueOperation extends RequestOperation {
         final int callId;
         final @Nullable DeduplicationRow deduplication;
         final @Nullable DeduplicationRow alternateDeduplication;
+        final @Nullable PurgedWindows purgedWindows;
 
         @Nullable
         DeduplicationRow discardedTaskKey;
@@ -63,6 +64,7 @@ final class EnqueueOperation extends RequestOperation {
             deduplication = requireWindow(queueId, request.getDeduplication().getId());
             alternateDeduplication =
                     requireWindow(queueId, request.getDeduplication().getAlternateId());
+            purgedWindows = deduplication == null ? null : new PurgedWindows(EnqueueOperation.this, rowKeys, queueId);
             keyRow = request.hasOrderingKey()
                     ? requireKey(rowKeys.forOrderingKey(groupId, request.getOrderingKey())).key
                     : ByteString.EMPTY;
@@ -112,9 +114,18 @@ final class EnqueueOperation extends RequestOperation {
         }
     }
 
+    private void requirePurgedTasks() {
+        for (Item item : items) {
+            if (item.purgedWindows == null) continue;
+            item.purgedWindows.requireTask(requireNonNull(item.deduplication));
+            if (item.alternateDeduplication != null) item.purgedWindows.requireTask(item.alternateDeduplication);
+        }
+    }
+
     @Override
     public void run() {
         requireDiscardedTaskKeys();
+        if (!isWaiting()) requirePurgedTasks();
         if (isWaiting() || !checkPartitions() || !checkTransitTime() || !checkCallOrder() || !checkTaskKeys()) return;
         if (request.getRequest().hasEnqueueTask()) {
             replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
@@ -223,6 +234,13 @@ final class EnqueueOperation extends RequestOperation {
             shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
             refuseKey(
                     item, ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");
+        } else if (window != null && requireNonNull(item.purgedWindows).isAwaitingPurge(window)) {
+            // The purge would cancel the task that stands for this one, unless a worker completes it first.
+            refuseKey(
+                    item,
+                    ErrorCode.UNAVAILABLE,
+                    "a purge has yet to cancel the task of deduplication.id="
+                            + item.request.getDeduplication().getId() + "; retry when it has finished");
         } else if (window != null && window.mayHaveEnded()) {
             // Discarding the task could lose it, and creating it could duplicate the first.
             refuseKey(
@@ -254,14 +272,15 @@ final class EnqueueOperation extends RequestOperation {
     private @Nullable DeduplicationRow findOpenWindow(Item item) {
         DeduplicationRow alternate = item.alternateDeduplication;
         if (alternate != null
-                && isOpen(alternate)
+                && isOpen(item, alternate)
                 && alternate.record.getKeyRow().equals(item.keyRow)) return alternate;
-        return item.deduplication != null && isOpen(item.deduplication) ? item.deduplication : null;
+        return item.deduplication != null && isOpen(item, item.deduplication) ? item.deduplication : null;
     }
 
     /** A restore continues the shard time of its backup, and requires a correct wall clock. */
-    private boolean isOpen(DeduplicationRow window) {
+    private boolean isOpen(Item item, DeduplicationRow window) {
         return window.isWindowOpen()
+                && !requireNonNull(item.purgedWindows).isEndedByPurge(window)
                 && !(window.isPastWallDeadline() && shard.dataLoss.isBeforeLoss(window.getEpoch()));
     }
 

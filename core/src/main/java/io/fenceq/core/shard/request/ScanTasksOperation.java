@@ -13,6 +13,7 @@ import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.ChangeRow;
+import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -90,11 +91,15 @@ final class ScanTasksOperation extends RequestOperation {
         }
         if (snapshotId != 0) return true;
         ChangeRow change = requireChange(request.getChangeId());
+        DeduplicationRow purge = scan.hasMoveId()
+                ? requireDeduplication(shard.resources.rowKeys.forLatestPurge(request.getQueueIds(0)))
+                : null;
         if (isWaiting()) return false;
         ChangeRecord stored = change == null ? null : change.getOutcome();
         snapshotId = stored == null ? shard.tenure.allocateTaskId() : stored.getSnapshotId();
         if (change != null && stored == null)
             change.setOutcome(ChangeRecord.newBuilder().setSnapshotId(snapshotId));
+        if (purge != null && stored == null) purge.recordPurge(snapshotId);
         return true;
     }
 

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.row;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.DeduplicationRecord;
@@ -80,6 +81,13 @@ public final class DeduplicationRow extends Row {
                 .setContentDigest(contentDigest)
                 .setShardDeadlineMillis(retentionEndMillis)
                 .setWallDeadlineMillis(Long.MAX_VALUE));
+    }
+
+    /** Keeps the {@code snapshotId} of a purge for as long as an earlier window can be open. */
+    public void recordPurge(long snapshotId) {
+        replaceRecord(DeduplicationRecord.newBuilder()
+                .setTaskId(snapshotId)
+                .setShardDeadlineMillis(storage.tenure.getShardTimeMillis() + Context.MAX_DELAY_MILLIS));
     }
 
     /** After a restore, the wall clock can end a window before its row expires, and the store needs the row until then. */

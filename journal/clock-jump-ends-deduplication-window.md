@@ -17,3 +17,8 @@ Two tests that expected a new task at once were changed: one expects the refusal
 **Alternatives.** Shard time alone would confirm and discard a new message after an outage, which is a loss.
 
 **Test.** `DeduplicationWindowTest`.
+
+**A rolling restart refused a recurring ID for 5 s.** An idle shard saved its time every 10 s, and at a hand-over. A trace showed that the next owner often acquires the shard before that last
+commit arrives (shard time 6,485 ms at the hand-over, 435 ms at the next owner). Making the next owner wait for a release would add round trips to every move of a busy shard.
+So every shard now saves its time once a second, which also shortens the doubt after a crash, and the gateway repeats an enqueue whose window certainly ends within 4 s.
+The cost is one write request per second, owner and store group in an idle cluster.

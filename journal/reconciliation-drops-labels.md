@@ -13,8 +13,7 @@ A copy in every partition, as in 0.3.0, took up to 32 MiB per queue.
 **Cost.** A change of a queue with labels takes one more round trip, and one more commit if a store group has several of its partitions. Reads send no labels. One table and four fields, which 0.4.0 ignores;
 a change that passes a broker of 0.4.0 has no copy until the queue's next change.
 
-**Open.** If the catalog alone loses such a change, for example by a return to copies from before the upgrade, its labels are in no shard. Nothing can recover them then.
-A sweep that copies the labels of all queues would limit this to losses before its end. It was not built: it must start after the last broker of 0.4.0 has left, and again after each downgrade.
-The expected failure is `DataLossTest.keepsTheLabelsOfAQueueWhoseCreationByAnEarlierReleaseTheCatalogLost`.
+**Stores of 0.4.0.** Their labels have no copy, so a catalog that alone lost such a change could not recover them. A sweep was first rejected, because it had to start after the last
+broker of 0.4.0 had left. Release 0.5.0 takes a full stop, so `LabelMigration` now runs once, at the catalog's broker, and the catalog records its end.
 
 **Test.** `DataLossTest.keepsTheLabelsOfAQueueWhoseChangeTheCatalogLost`, `keepsTheLabelsOfAQueueWhoseCreationTheCatalogLost` and the four after it.

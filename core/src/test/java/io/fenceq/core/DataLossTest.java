@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -14,7 +16,6 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -327,14 +328,23 @@ class DataLossTest {
     void keepsTheLabelsOfAQueueWhoseCreationByAnEarlierReleaseTheCatalogLost() {
         broker.createQueue("charges", "");
         List<WriteOperation> snapshot = broker.takeSnapshot();
+        // The labeled queue is not on the migration's first page.
+        for (int index = 0; index < 40; index++) broker.createQueue("queue-" + index, "");
         createLabeledQueue();
         // Release 0.4.0 writes no copy of the labels. An empty row has the same effect.
-        broker.restartWithWrites(
-                broker.convertSnapshot((key, value) -> key[0] == RowKeys.LABELS ? new byte[0] : value));
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> switch (key[0]) {
+            case RowKeys.LABELS -> new byte[0];
+            case RowKeys.CATALOG ->
+                RowValues.parseValue(CatalogRecord.parser(), value).toBuilder()
+                        .clearAreLabelsCopied()
+                        .build()
+                        .toByteArray();
+            default -> value;
+        }));
         broker.advanceMillis(60_000);
         broker.restoreShards(snapshot, CATALOG);
 
-        KnownIssue.expectFailure("but was: <{}>", () -> assertEquals(Map.of("team", "billing"), getLabels("refunds")));
+        assertEquals(Map.of("team", "billing"), getLabels("refunds"));
     }
 
     @Test

@@ -64,6 +64,19 @@ class DeduplicationWindowTest {
         assertTrue(enqueueTask("repeat").getDuplicate());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_400, 6_000, 9_400})
+    void createsATaskAtTheEndOfTheWindowAfterAnIdleShardChangedItsOwnerTwice(int idleMillis) {
+        enqueueTask("first");
+        for (int count = 0; count < 2; count++) {
+            broker.advanceMillis(idleMillis);
+            broker.restart();
+        }
+        broker.advanceMillis(300_001 - 2L * idleMillis);
+
+        assertFalse(enqueueTask("second").getDuplicate());
+    }
+
     /** To the next owner, an outage looks like a wall clock that is ahead. */
     @Test
     void neitherDiscardsNorCreatesATaskWhileAnOutageMayHaveEndedTheWindow() {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.protocol.v1.ActivitySample;
 import io.fenceq.protocol.v1.Backlog;
+import io.fenceq.protocol.v1.Cluster;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.QueueBacklog;
@@ -178,5 +179,18 @@ class MonitoringTest {
 
     private SearchTasksResponse search(String fields) {
         return broker.call("search_tasks {" + fields + "}").getSearchTasks();
+    }
+
+    @Test
+    void isUnavailableWhileTheStoreCommitsButAnswersNoRead() {
+        broker.setReadsFailing(true);
+        assertEquals(
+                Cluster.Health.UNAVAILABLE,
+                broker.call("get_cluster {}").getGetCluster().getHealth());
+
+        broker.setReadsFailing(false);
+        assertEquals(
+                Cluster.Health.HEALTHY,
+                broker.call("get_cluster {}").getGetCluster().getHealth());
     }
 }

@@ -87,4 +87,21 @@ class WrongWallClockTest {
         return "enqueue_task {queue: 'q' task_key: 'task' payload: '' %s: %d}"
                 .formatted(field, broker.getWallMillis() + delayMillis);
     }
+
+    @Test
+    void limitsAReschedulingByTheStoreClockWhenTheClockIsBehind() {
+        broker.call(formatEnqueue("schedule_at", DAY_MILLIS));
+        String taskKey = broker.call("list_tasks {queue: 'q' state: SCHEDULED}")
+                .getListTasks()
+                .getTasks(0)
+                .getTaskKey();
+        String request = "repair_task {queue: 'q' task_key: '" + taskKey + "' action: RESCHEDULE schedule_at: %d}";
+        long validMillis = broker.getWallMillis() + 364 * DAY_MILLIS;
+        broker.stepWallClock(-2 * DAY_MILLIS);
+
+        broker.assertFails(INVALID_ARGUMENT, request.formatted(validMillis + 2 * DAY_MILLIS));
+        assertEquals(
+                validMillis,
+                broker.call(request.formatted(validMillis)).getRepairTask().getScheduleAt());
+    }
 }

@@ -11,6 +11,7 @@ import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.common.PendingRequestLimit;
 import io.fenceq.core.environment.Role;
 import io.fenceq.core.environment.RoleExecutor;
+import io.fenceq.core.gateway.directory.LabelMigration;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.dispatch.Polls;
 import io.fenceq.core.gateway.dispatch.WorkerPools;
@@ -99,6 +100,7 @@ public final class Gateway implements Role {
         clusterRequests = new ClusterRequests(pools.router);
         polls = new Polls(pools, directory, taskRequests);
         streams = new ClientStreams(pools.router);
+        if (identity.index == 0) membership.addListener(new LabelMigration(pools.router)::startIfOwner);
     }
 
     /**

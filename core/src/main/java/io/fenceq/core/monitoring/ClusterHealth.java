@@ -21,8 +21,8 @@ public final class ClusterHealth {
     public static void assessHealth(Cluster.Builder cluster, Collection<OwnerReport> reports) {
         int stalledGroupCount = countStalledGroups(reports);
         if (stalledGroupCount > 0) {
-            cluster.addFaults("the store confirmed no commit within " + StoreCheck.TIMEOUT_SECONDS + " s in "
-                    + stalledGroupCount + " of its groups");
+            cluster.addFaults("the store confirmed no commit or answered no read within " + StoreCheck.TIMEOUT_SECONDS
+                    + " s in " + stalledGroupCount + " of its groups");
         }
         // During a hand-over, two owners can report one shard.
         int servingCount = Math.min(

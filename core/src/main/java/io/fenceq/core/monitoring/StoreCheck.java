@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Finds out which shards can serve, with one commit in each store group. Holding a shard's lease does not prove it. */
+/** Finds out which shards can serve, with one read and one commit in each store group. Holding a shard's lease does not prove it. */
 final class StoreCheck {
     /** Longer than an election of the store's leader. */
     static final int TIMEOUT_SECONDS = 2;
@@ -21,7 +21,7 @@ final class StoreCheck {
     private final Context context;
     private final Supplier<List<Shard>> listOpenShards;
     private final Timers.Timer timeoutTimer;
-    // A group gets no further commit while it is here, however long the store is down.
+    // A group gets no further check while it is here, however long the store is down.
     private final Set<Integer> pendingGroups = new TreeSet<>();
     private final List<Consumer<OwnerReport>> callbacks = new ArrayList<>();
 
@@ -38,7 +38,7 @@ final class StoreCheck {
         for (Shard shard : listOpenShards.get()) {
             int group = context.layout.getGroup(shard.getId());
             if (!pendingGroups.add(group)) continue;
-            shard.awaitCommit(() -> {
+            shard.checkStore(() -> {
                 pendingGroups.remove(group);
                 if (pendingGroups.isEmpty()) publishResult();
             });

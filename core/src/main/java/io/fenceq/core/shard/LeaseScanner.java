@@ -72,7 +72,7 @@ final class LeaseScanner {
         schedulePass();
     }
 
-    boolean mayHaveOmittedLeases() {
+    private boolean mayHaveOmittedLeases() {
         return mayOmitLeases || omittedDeadlineMillis != Long.MAX_VALUE;
     }
 

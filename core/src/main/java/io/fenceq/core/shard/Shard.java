@@ -71,7 +71,7 @@ public final class Shard {
                 resources.rowKeys,
                 resources.partitions.leaseBudget);
         leaseScanner = new LeaseScanner(this);
-        leaseRenewal = new ShardLeaseRenewal(context, tenure, lifecycle.deadlines, leaseScanner);
+        leaseRenewal = new ShardLeaseRenewal(context, tenure);
     }
 
     public int getId() {
@@ -119,7 +119,7 @@ public final class Shard {
     }
 
     /** Calls {@code onFinished} once the store has confirmed or fenced a new commit, which may be empty. */
-    public void awaitCommit(Runnable onFinished) {
+    private void awaitCommit(Runnable onFinished) {
         tenure.afterCommit(new Tenure.CommitCallback() {
             @Override
             public void onCommitted() {
@@ -131,6 +131,28 @@ public final class Shard {
                 onFinished.run();
             }
         });
+    }
+
+    /** Calls {@code onFinished} once the store has answered what an enqueue needs, reads and a commit, or the tenure has ended. */
+    public void checkStore(Runnable onFinished) {
+        operations.execute(new Operation(operations) {
+            @Override
+            public void run() {
+                // No queue or ordering group has the ID 0.
+                requireTask(resources.rowKeys.forTask(0, ""));
+                requireKey(resources.rowKeys.forOrderingKey(0, ""));
+            }
+
+            @Override
+            protected void onEnded() {
+                awaitCommit(onFinished);
+            }
+        });
+    }
+
+    /** Returns the latest wall-clock time for which a task may wait. One clock that is behind does not lower it. */
+    public long getMaxDueMillis() {
+        return Math.max(context.getWallMillis(), tenure.getStoreWallMillis()) + Context.MAX_DELAY_MILLIS;
     }
 
     public boolean isClosed() {

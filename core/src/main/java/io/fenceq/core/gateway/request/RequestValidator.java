@@ -277,7 +277,7 @@ public final class RequestValidator {
         if (hasScheduleAt != (action == RepairAction.RESCHEDULE)) {
             throw new InvalidRequestException("scheduleAt is required with, and only with, action=reschedule");
         }
-        if (hasScheduleAt) checkRange("scheduleAt", scheduleAt, 1, context.getWallMillis() + MAX_DELAY_MILLIS);
+        if (hasScheduleAt) checkRange("scheduleAt", scheduleAt, 1, MAX_DUE_MILLIS);
     }
 
     private static void checkNextStep(NextStep step) {

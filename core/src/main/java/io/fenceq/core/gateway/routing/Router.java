@@ -178,7 +178,7 @@ public final class Router {
     void handleResponse(Subrequest subrequest, ShardResponse response) {
         observeTenure(subrequest.request.getShard(), response.getTenureEpoch());
         switch (response.getRejection()) {
-            case NOT_OWNER -> delaySubrequest(subrequest);
+            case NOT_OWNER, TOO_EARLY -> delaySubrequest(subrequest);
             case IN_DOUBT -> retryUncertainSubrequest(subrequest);
             default -> {
                 if (response.getResponse().hasProblem()) subrequest.call.reply(response.getResponse());

@@ -119,10 +119,6 @@ public final class TaskDeadlines {
         wallTimers.checkDeferredTasks();
     }
 
-    public boolean isEmpty() {
-        return leases.isEmpty() && delayedTasks.isEmpty();
-    }
-
     public void forEachLease(Consumer<TaskRow> action) {
         leases.forEach(action);
     }

@@ -2,7 +2,6 @@ package io.fenceq.core.shard.request;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
-import static io.fenceq.core.common.Context.MAX_DELAY_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -36,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Enqueues tasks in list order, and those of one ordering key atomically. */
 final class EnqueueOperation extends RequestOperation {
+    /** An enqueue waits at its gateway for a deduplication window that certainly ends within this time. */
+    private static final long MAX_WINDOW_WAIT_MILLIS = CALL_TIMEOUT_MILLIS - 1_000;
+
     private final class Item {
         final EnqueueTaskRequest request;
         final QueuePartition partition;
@@ -126,7 +128,12 @@ final class EnqueueOperation extends RequestOperation {
     public void run() {
         requireDiscardedTaskKeys();
         if (!isWaiting()) requirePurgedTasks();
-        if (isWaiting() || !checkPartitions() || !checkTransitTime() || !checkCallOrder() || !checkTaskKeys()) return;
+        if (isWaiting()
+                || !checkPartitions()
+                || !checkTransitTime()
+                || !checkCallOrder()
+                || !checkWindowEnds()
+                || !checkTaskKeys()) return;
         if (request.getRequest().hasEnqueueTask()) {
             replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
         } else {
@@ -164,6 +171,18 @@ final class EnqueueOperation extends RequestOperation {
                 || items.stream().allMatch(item -> item.task.exists())) return true;
         replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
         return false;
+    }
+
+    /** A change of owner loses a little shard time, so a window's end can be uncertain for that long. */
+    private boolean checkWindowEnds() {
+        for (Item item : items) {
+            DeduplicationRow window = item.task.exists() || findDiscard(item) != null ? null : findOpenWindow(item);
+            if (window != null && window.mayHaveEnded() && window.getRemainingShardMillis() <= MAX_WINDOW_WAIT_MILLIS) {
+                reject(ShardResponse.Rejection.TOO_EARLY);
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean checkPartitions() {
@@ -222,8 +241,7 @@ final class EnqueueOperation extends RequestOperation {
     /** Only a new task key is checked, so a clock that is behind cannot make a repeat invalid. */
     private void checkDueTime(Item item, String field, long dueMillis) {
         if (dueMillis == 0) return;
-        long maxDueMillis =
-                Math.max(shard.context.getWallMillis(), shard.tenure.getStoreWallMillis()) + MAX_DELAY_MILLIS;
+        long maxDueMillis = shard.getMaxDueMillis();
         if (dueMillis > maxDueMillis)
             refuseKey(item, ErrorCode.INVALID_ARGUMENT, field + "=" + dueMillis + " must be at most " + maxDueMillis);
     }

@@ -54,6 +54,12 @@ final class RepairOperation extends TaskKeyOperation {
                 && !CallerChecks.checkWholeGroup(this, partition)) {
             return;
         }
+        if (repair.getScheduleAt() > shard.getMaxDueMillis()) {
+            failAfterCommit(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "scheduleAt=" + repair.getScheduleAt() + " must be at most " + shard.getMaxDueMillis());
+            return;
+        }
         if (!checkCurrentStep(task)) return;
         if (isCancelledWithPredecessor(task)) {
             replyWithStatus(partition, task);

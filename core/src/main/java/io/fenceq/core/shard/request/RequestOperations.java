@@ -6,6 +6,7 @@ import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.catalog.CatalogOperation;
 import io.fenceq.core.shard.catalog.GroupAccessOperation;
+import io.fenceq.core.shard.catalog.LabelMigrationOperation;
 import io.fenceq.core.shard.catalog.PermitOperation;
 import io.fenceq.core.shard.catalog.RateLimitOperation;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ public final class RequestOperations {
         if (request.hasCheckGroupOfQueue()) return new GroupAccessOperation(shard, request, responder);
         if (request.getScanTasks().getIsCountOnly()) return new CountPartitionsOperation(shard, request, responder);
         if (request.hasScanTasks()) return new ScanTasksOperation(shard, request, responder);
+        if (request.hasFinishLabelMigration()) return new LabelMigrationOperation(shard, request, responder);
         if (request.hasRequestPermits()) return new PermitOperation(shard, request, responder);
         return switch (request.getRequest().getOperationCase()) {
             case ENQUEUE_TASK, ENQUEUE_TASKS -> new EnqueueOperation(shard, request, responder);

@@ -45,8 +45,9 @@ public final class SyncPartitionOperation extends RequestOperation {
             advanceAckWatermark(partition);
             if (isWaiting()) return;
         }
-        if ((isCreation || isUpdate) && request.getSyncPartition().getStoresLabels()) partition.storeLabels(queue);
-        if (isCreation) partition.markChanged();
+        boolean storesLabels = request.getSyncPartition().getStoresLabels();
+        if (storesLabels) partition.storeLabels(queue);
+        if (isCreation || storesLabels) partition.markChanged();
         partition.recordRedrivePolicy(queue);
         if (isUpdate) {
             partition.setDescriptor(queue);

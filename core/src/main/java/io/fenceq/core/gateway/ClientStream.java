@@ -67,14 +67,14 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     ClientStream(Gateway gateway, Principal principal, FrameWriter.Outbox outbox, Link<ServerFrame> link) {
         this.gateway = gateway;
         this.principal = principal;
-        delay = new StreamDelay(gateway.pools.context.getNanos() / MILLISECOND);
-        inputThrottle = new InputThrottle(link, gateway.pools.router.pauses);
+        delay = new StreamDelay(gateway.context.getNanos() / MILLISECOND);
+        inputThrottle = new InputThrottle(link, gateway.router.pauses);
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         append(FrameWriter.SMALL_MESSAGE_BYTES)
-                .setClusterId(gateway.pools.context.layout.clusterId())
+                .setClusterId(gateway.context.layout.clusterId())
                 .setBroker(BrokerIdentity.newBuilder()
-                        .setName(gateway.pools.context.nodeName)
-                        .setIncarnation(gateway.pools.router.membership.getIncarnation()));
+                        .setName(gateway.context.nodeName)
+                        .setIncarnation(gateway.router.membership.getIncarnation()));
         reportSlownessIfChanged();
     }
 
@@ -116,7 +116,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         }
         if (frame.getWorkerTimeMillis() != 0) inputThrottle.recordClientClock();
         callerStatus.transitMillis =
-                delay.recordFrame(frame.getWorkerTimeMillis(), gateway.pools.context.getNanos() / MILLISECOND);
+                delay.recordFrame(frame.getWorkerTimeMillis(), gateway.context.getNanos() / MILLISECOND);
         for (Request request : frame.getRequestsList()) submit(request);
         if (session != null) {
             session.recordFrame(frame.getWorkerTimeMillis());
@@ -166,12 +166,12 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     }
 
     void checkLiveness() {
-        refusalPacer.runCheck(gateway.pools.context.getNanos());
+        refusalPacer.runCheck(gateway.context.getNanos());
         inputThrottle.runCheck();
         long heartbeatDelayNanos = session == null && pendingRequestCount > 0
                 ? WAITING_PRODUCER_HEARTBEAT_DELAY_NANOS
                 : HEARTBEAT_DELAY_NANOS;
-        if (gateway.pools.context.getNanos() - lastFrameNanos > heartbeatDelayNanos) append(0);
+        if (gateway.context.getNanos() - lastFrameNanos > heartbeatDelayNanos) append(0);
         reportSlownessIfChanged();
         if (session == null) return;
         session.offerCredits();
@@ -184,13 +184,13 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
 
     /** Unlike go_away, this leaves the stream usable, because its client may reach no other broker. */
     private void reportSlownessIfChanged() {
-        if (isReportedSlow == gateway.pools.router.membership.isDrainedAsSlow()) return;
+        if (isReportedSlow == gateway.router.membership.isDrainedAsSlow()) return;
         isReportedSlow = !isReportedSlow;
         append(0).setSlow(isReportedSlow);
     }
 
     private void postponeHeartbeat() {
-        lastFrameNanos = gateway.pools.context.getNanos();
+        lastFrameNanos = gateway.context.getNanos();
         deferredResponseCount = 0;
     }
 
@@ -230,7 +230,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
                 if (isLate && hasUnavailableResult(response)) sendGoAway();
                 if (producerHints != null) producerHints.recordResponse(request, response);
                 inputThrottle.recordResponse(request, response);
-                refusalPacer.sendResponse(request, response, gateway.pools.context.getNanos());
+                refusalPacer.sendResponse(request, response, gateway.context.getNanos());
             });
             return;
         }

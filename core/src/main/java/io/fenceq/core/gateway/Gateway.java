@@ -26,6 +26,7 @@ import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.CallerStatus;
 import io.fenceq.core.gateway.routing.PeerConnector;
 import io.fenceq.core.gateway.routing.PermitRelay;
+import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.membership.ClusterSnapshot;
 import io.fenceq.core.membership.KnownMembership;
 import io.fenceq.core.metrics.CoreMetrics;
@@ -49,11 +50,13 @@ public final class Gateway implements Role {
     /** {@code gateways} has all gateways of the broker, by index. */
     public record Identity(long brokerIncarnation, int index, List<Gateway> gateways) {}
 
+    final Context context;
+    final Router router;
+    final QueueDirectory directory;
     final RequestValidator validator;
     final WorkerPools pools;
     final AdvertisedOwners advertisedOwners;
 
-    private final Context context;
     private final FrameWriter.Outbox outbox;
     private final PendingRequestLimit admission;
     private final QueueShares queueShares;
@@ -90,17 +93,20 @@ public final class Gateway implements Role {
         refusalPacer = new UnaryRefusalPacer(context);
         validator = new RequestValidator(context);
         var membership = new KnownMembership(context, identity.brokerIncarnation, snapshot);
-        pools = new WorkerPools(context, membership, identity.index, peers, outbox, outputBudget);
-        advertisedOwners = new AdvertisedOwners(pools.router.membership, context.layout.getShardCount());
-        QueueDirectory directory = pools.directory;
-        queueRequests = new QueueRequests(pools.router, directory);
-        taskRequests = new TaskRequests(pools.router, directory, validator);
+        router = new Router(context, membership, identity.index, peers, outbox);
+        directory = new QueueDirectory(context, router);
+        pools = new WorkerPools(router, directory, outputBudget);
+        router.setListener(pools);
+        advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());
+
+        queueRequests = new QueueRequests(router, directory);
+        taskRequests = new TaskRequests(router, directory, validator);
         payloadRequests = new PayloadRequests(taskRequests);
-        taskListings = new TaskListings(pools.router, directory, taskRequests);
-        clusterRequests = new ClusterRequests(pools.router);
+        taskListings = new TaskListings(router, directory, taskRequests);
+        clusterRequests = new ClusterRequests(router);
         polls = new Polls(pools, directory, taskRequests);
-        streams = new ClientStreams(pools.router);
-        if (identity.index == 0) membership.addListener(new LabelMigration(pools.router)::startIfOwner);
+        streams = new ClientStreams(router);
+        if (identity.index == 0) membership.addListener(new LabelMigration(router)::startIfOwner);
     }
 
     /**
@@ -131,12 +137,12 @@ public final class Gateway implements Role {
 
     /** May be called on any thread. The result is for the owner that runs on {@code ownerExecutor}. */
     public PermitSource createPermitSource(RoleExecutor ownerExecutor) {
-        return new PermitRelay(pools.router, executor, ownerExecutor);
+        return new PermitRelay(router, executor, ownerExecutor);
     }
 
     /** May be called on any thread. */
     public void publishSnapshot(ClusterSnapshot snapshot) {
-        executor.execute(() -> pools.router.membership.setSnapshot(snapshot));
+        executor.execute(() -> router.membership.setSnapshot(snapshot));
     }
 
     private Runnable forwardPoll(Gateway target, Principal principal, Request request, Consumer<Response> callback) {
@@ -176,7 +182,7 @@ public final class Gateway implements Role {
         if (request.hasCallOrder()) call.callOrder = request.getCallOrder();
         call.isOverShare = isOverShare;
         if (Enqueues.countTasks(request) > 0)
-            call.transitMillis = Math.max(caller.transitMillis, pools.router.pauses.getPauseMillis());
+            call.transitMillis = Math.max(caller.transitMillis, router.pauses.getPauseMillis());
         startCall(call, Changes.addRequestId(request, context.random));
         return caller::markDisconnected;
     }
@@ -253,7 +259,7 @@ public final class Gateway implements Role {
             case GET_PERMISSIONS ->
                 call.reply(Response.newBuilder().setGetPermissions(Permissions.describePermissions(call.principal)));
             case LIST_BACKLOGS -> clusterRequests.listBacklogs(call, request.getListBacklogs());
-            case SEARCH_TASKS -> new TaskSearch(pools.router, call, request).start();
+            case SEARCH_TASKS -> new TaskSearch(router, call, request).start();
             case GET_CLUSTER -> clusterRequests.getCluster(call, request.getGetCluster());
             case LEASE_TASKS, OPERATION_NOT_SET ->
                 throw new IllegalStateException("operation=" + request.getOperationCase());

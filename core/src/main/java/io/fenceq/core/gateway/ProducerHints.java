@@ -41,8 +41,8 @@ final class ProducerHints {
     ProducerHints(ClientStream stream, Principal principal, Gateway gateway) {
         this.stream = stream;
         this.principal = principal;
-        router = gateway.pools.router;
-        directory = gateway.pools.directory;
+        router = gateway.router;
+        directory = gateway.directory;
         advertisedOwners = gateway.advertisedOwners;
     }
 

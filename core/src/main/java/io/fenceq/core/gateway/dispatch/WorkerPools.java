@@ -4,14 +4,11 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
-import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.OwnerLink;
-import io.fenceq.core.gateway.routing.PeerConnector;
 import io.fenceq.core.gateway.routing.Router;
-import io.fenceq.core.membership.KnownMembership;
 import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditRequest;
 import io.fenceq.core.proto.CreditReturn;
@@ -32,9 +29,9 @@ public final class WorkerPools implements Router.Listener {
     /** The partitions whose owners one iteration looks up after a change of the view. */
     private static final int MAX_PARTITIONS_PER_ITERATION = 1_000;
 
-    public final Context context;
-    public final Router router;
-    public final QueueDirectory directory;
+    final Context context;
+    final Router router;
+    final QueueDirectory directory;
     public final OutputThrottle outputThrottle;
     public final PoolRegistry registry = new PoolRegistry(this);
 
@@ -51,21 +48,16 @@ public final class WorkerPools implements Router.Listener {
     private long nextId;
     private long nextLookUpNanos;
 
-    public WorkerPools(
-            Context context,
-            KnownMembership membership,
-            int gatewayIndex,
-            PeerConnector peers,
-            FrameWriter.Outbox outbox,
-            MemoryBudget outputBudget) {
-        this.context = context;
+    public WorkerPools(Router router, QueueDirectory directory, MemoryBudget outputBudget) {
+        this.router = router;
+        this.directory = directory;
+        context = router.context;
         outputThrottle = new OutputThrottle(this, outputBudget);
-        router = new Router(context, membership, gatewayIndex, peers, outbox, this);
-        directory = new QueueDirectory(context, router);
+
         maintenanceTimer = context.timers.create(this::maintainPools);
         viewTimer = context.timers.create(this::updateSubscriptions);
         lookUpTimer = context.timers.create(this::admitLookUp);
-        membership.addListener(this::applyView);
+        router.membership.addListener(this::applyView);
     }
 
     public long createId() {

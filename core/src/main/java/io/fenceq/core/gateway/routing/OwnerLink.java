@@ -66,7 +66,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         Member member = owner.member();
         ownerId = owner.getId();
         this.router = router;
-        attachment = router.listener.createAttachment();
+        attachment = router.getListener().createAttachment();
         incarnation = member.incarnation();
         writer = new FrameWriter<>(router.outbox, peers.connect(owner, this), GatewayFrame.newBuilder());
         writer.append()
@@ -116,7 +116,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         silentCheckCount = 0;
         idleCheckCount = 0;
         router.observeViewVersion(frame.getViewVersion());
-        router.listener.onHandOuts(this, frame);
+        router.getListener().onHandOuts(this, frame);
         for (ShardResponse response : frame.getResponsesList()) {
             Router.Subrequest subrequest = subrequestsById.remove(response.getId());
             if (subrequest == null) continue;
@@ -130,7 +130,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             }
             router.handleResponse(subrequest, response);
         }
-        router.listener.onAnnouncements(this, frame);
+        router.getListener().onAnnouncements(this, frame);
     }
 
     @Override

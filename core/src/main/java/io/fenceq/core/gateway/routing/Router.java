@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway.routing;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
@@ -76,7 +77,7 @@ public final class Router {
     public final PauseDetector pauses;
     final int gatewayIndex;
     public final FrameWriter.Outbox outbox;
-    final Listener listener;
+
     final LinkFailures failures = new LinkFailures(this);
 
     private final PeerConnector peers;
@@ -86,6 +87,7 @@ public final class Router {
     private final Timers.Timer retryTimer;
     private final Timers.Timer checkTimer;
     private List<Subrequest> delayedSubrequests = new ArrayList<>();
+    private @Nullable Listener listener;
     private long nextRequestId;
     private long highestPeerViewVersion;
 
@@ -94,20 +96,28 @@ public final class Router {
             KnownMembership membership,
             int gatewayIndex,
             PeerConnector peers,
-            FrameWriter.Outbox outbox,
-            Listener listener) {
+            FrameWriter.Outbox outbox) {
         this.context = context;
         this.membership = membership;
         this.gatewayIndex = gatewayIndex;
         this.peers = peers;
         this.outbox = outbox;
-        this.listener = listener;
+
         pauses = new PauseDetector(context);
         highestTenureByShard = new long[context.layout.getShardCount()];
         retryTimer = context.timers.create(() -> retrySubrequests(context.getNanos()));
         checkTimer = context.timers.create(this::checkLinks);
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
         membership.addListener(this::applyView);
+    }
+
+    /** Call it once, before the first request. */
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    Listener getListener() {
+        return requireNonNull(listener);
     }
 
     /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
@@ -150,7 +160,7 @@ public final class Router {
         if (context.getNanos() < reconnectNanosByOwnerId.getOrDefault(owner.getId(), 0L)) return null;
         link = new OwnerLink(this, owner, peers);
         linksByOwnerId.put(owner.getId(), link);
-        listener.onLinkOpened(link);
+        getListener().onLinkOpened(link);
         return link;
     }
 
@@ -199,7 +209,7 @@ public final class Router {
         if (membership.isMember(link.incarnation)) {
             reconnectNanosByOwnerId.put(link.ownerId, context.getNanos() + RECONNECT_DELAY_NANOS);
         }
-        listener.onLinkClosed(link);
+        getListener().onLinkClosed(link);
     }
 
     static void failSubrequest(Subrequest subrequest) {

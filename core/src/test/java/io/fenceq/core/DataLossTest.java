@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
-import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -334,11 +334,13 @@ class DataLossTest {
         // Release 0.4.0 writes no copy of the labels. An empty row has the same effect.
         broker.restartWithWrites(broker.convertSnapshot((key, value) -> switch (key[0]) {
             case RowKeys.LABELS -> new byte[0];
-            case RowKeys.CATALOG ->
-                RowValues.parseValue(CatalogRecord.parser(), value).toBuilder()
-                        .clearAreLabelsCopied()
-                        .build()
-                        .toByteArray();
+            case RowKeys.FORMAT ->
+                key.length > 1
+                        ? value
+                        : RowValues.parseValue(FormatRecord.parser(), value).toBuilder()
+                                .clearAreLabelsCopied()
+                                .build()
+                                .toByteArray();
             default -> value;
         }));
         broker.advanceMillis(60_000);

@@ -2,7 +2,6 @@ package io.fenceq.core.gateway.directory;
 
 import static io.fenceq.core.common.Context.SECOND;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.LabelCopies;
@@ -78,7 +77,7 @@ public final class LabelMigration {
         Subrequests.<ShardRequest.Builder, ShardResponse>runAll(
                 requests, (request, onResponse) -> router.send(call, request, onResponse), responses -> {
                     if (page.getHasMore()) {
-                        pageToken = Iterables.getLast(page.getQueuesList()).getName();
+                        pageToken = page.getQueues(page.getQueuesCount() - 1).getName();
                         readPage();
                     } else {
                         sendStatus(true);

@@ -105,7 +105,7 @@ public final class CatalogOperation extends RequestOperation {
         if (existing == null) {
             if (!changeRateLimit("", creation.getSettings().getRateLimit())) return;
             var catalog = requireNonNullElse(catalogRow.getValue(), CatalogRecord.getDefaultInstance()).toBuilder();
-            if (catalog.getLastQueueId() == 0) catalog.setAreLabelsCopied(true);
+
             catalog.setLastQueueId(catalog.getLastQueueId() + 1);
             if (group == null) group = createGroup(creation, catalog);
             if (creation.getQueue().equals(ReplayRecords.END_MARKER_QUEUE)) ReplayRecords.endReplay(catalog);

@@ -1,11 +1,9 @@
 package io.fenceq.core.shard.catalog;
 
-import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
-import io.fenceq.core.shard.row.MessageRow;
 import java.util.function.Consumer;
 
 /** Reports or records that the labels of all queues have their copies. */
@@ -16,15 +14,11 @@ public final class LabelMigrationOperation extends RequestOperation {
 
     @Override
     public void run() {
-        MessageRow<CatalogRecord> row = requireMessage(CatalogOperation.CATALOG_KEY, CatalogRecord.parser());
-        if (isWaiting()) return;
-        CatalogRecord catalog = row.getValue();
-        if (catalog == null || catalog.getAreLabelsCopied()) {
-            replyNow(ShardResponse.newBuilder().setAreLabelsCopied(true));
-            return;
+        if (request.getFinishLabelMigration()) {
+            shard.format.finishLabelMigration();
+            replyAfterCommit(ShardResponse.newBuilder().setAreLabelsCopied(true));
+        } else {
+            replyNow(ShardResponse.newBuilder().setAreLabelsCopied(shard.format.areLabelsCopied()));
         }
-        if (request.getFinishLabelMigration())
-            row.setValue(catalog.toBuilder().setAreLabelsCopied(true).build());
-        replyAfterCommit(ShardResponse.newBuilder().setAreLabelsCopied(request.getFinishLabelMigration()));
     }
 }

@@ -8,13 +8,16 @@ import io.fenceq.store.Mutations;
 public final class FormatRow {
     private boolean isCurrent;
     private boolean areTimersMigrated;
+    private boolean areLabelsCopied;
 
     public FormatRow(boolean isStored) {
         isCurrent = isStored;
+        areLabelsCopied = !isStored;
     }
 
     public void setStoredRecord(FormatRecord format) {
         areTimersMigrated = format.getAreTimersMigrated();
+        areLabelsCopied = format.getAreLabelsCopied();
         isCurrent = format.getVersion() == RowKeys.FORMAT_VERSION;
     }
 
@@ -27,11 +30,21 @@ public final class FormatRow {
         areTimersMigrated = true;
     }
 
+    public boolean areLabelsCopied() {
+        return areLabelsCopied;
+    }
+
+    public void finishLabelMigration() {
+        isCurrent &= areLabelsCopied;
+        areLabelsCopied = true;
+    }
+
     public void encodeChanges(Mutations.Builder mutations) {
         if (isCurrent) return;
         var format = FormatRecord.newBuilder()
                 .setVersion(RowKeys.FORMAT_VERSION)
                 .setAreTimersMigrated(areTimersMigrated)
+                .setAreLabelsCopied(areLabelsCopied)
                 .build();
         mutations.put(RowKeys.forTable(RowKeys.FORMAT), format.toByteArray(), Mutations.NEVER_EXPIRES);
         isCurrent = true;

@@ -42,6 +42,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [The nodes' garbage collector](jvm-options.md) | Collector pauses |
 | [Authentication and authorization](security.md) | TLS and tokens |
 | [Monitoring, search and the operator's tools](monitoring.md) | The cost of metrics, search and commands |
+| [The age of held tasks](held-task-age.md) | Reading it from the store instead of tracking each task |
 
 | The store | Subject |
 |---|---|

@@ -128,3 +128,9 @@ cd browser-tests && npm ci && node time-operations.js
 
 The goal is 1 s, and nearly all of a command's time is the start of its JVM. The dispatch p99 of the median second was 5.8 ms without tools,
 and 6.3 to 7.5 ms with them. Single seconds reached 230 ms during the commands and the dashboard; the VM's host was contended during this run, so their cause is unknown.
+
+## A replaced broker
+
+A lost broker was forgotten only when its name returned, so a Deployment or an autoscaling group stayed `degraded` for an hour. Now each new name that
+takes shards cancels one loss. It cancels the latest, which every observer has seen. A broker that took shards before the loss does not count: that is a
+growth followed by a loss (`ClusterStatusScenarioTest.eachBrokerWithANewNameReplacesOneLostBroker`).

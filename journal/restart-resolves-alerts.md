@@ -8,7 +8,7 @@
 
 **Rejected.** `last_over_time` would also bridge the gap of a pending alert, but would fire for a queue that was drained just before its time was up.
 
-**Cost.** These alerts end 3 minutes later, and the rules need Prometheus 2.42. A gap still restarts the time of an alert that is only pending. A new owner learns of a failing task at its
-[next failure](long-backoff-ends-alert.md), so a restart still interrupts `FenceqTaskKeepsFailing` if that is over 3 minutes away.
+**Cost.** These alerts end 3 minutes later, and the rules need Prometheus 2.42. A gap still restarts the time of an alert that is only pending. A new owner reads the
+[failure counts](long-backoff-ends-alert.md) with each partition.
 
 **Test.** The case with two owners in `monitoring/alerts.test.yml`.

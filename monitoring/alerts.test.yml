@@ -105,6 +105,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'fenceq_queue_oldest_held_task_age_seconds{job="fenceq",instance="b1",queue="charges"}', values: 0+60x40}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: FenceqTasksHeld, exp_alerts: []}
+      - eval_time: 35m
+        alertname: FenceqTasksHeld
+        exp_alerts:
+          - exp_labels: {job: fenceq, queue: charges, severity: warning}
+            exp_annotations:
+              summary: "A task of queue charges has waited behind a predecessor or for a resume for more than 30 minutes."
+              runbook: docs/runbook.md#fenceqtasksheld
+
+  - interval: 1m
+    input_series:
       - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="0.1"}', values: 0+90x30}
       - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="0.25"}', values: 0+100x30}
       - {series: 'fenceq_enqueue_latency_seconds_bucket{job="fenceq",le="+Inf"}', values: 0+100x30}

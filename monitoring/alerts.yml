@@ -67,6 +67,14 @@ groups:
         annotations:
           summary: "A task of queue {{ $labels.queue }} has been ready for more than 5 minutes."
           runbook: docs/runbook.md#fenceqqueuenotdraining
+      - alert: FenceqTasksHeld
+        expr: max by (job, queue) (fenceq_queue_oldest_held_task_age_seconds) > 1800
+        for: 2m
+        keep_firing_for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "A task of queue {{ $labels.queue }} has waited behind a predecessor or for a resume for more than 30 minutes."
+          runbook: docs/runbook.md#fenceqtasksheld
       - alert: FenceqEnqueueSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(fenceq_enqueue_latency_seconds_bucket[5m]))) > 0.1
         for: 10m

@@ -40,6 +40,99 @@ class MonitoringTest {
     }
 
     @Test
+    void heldAgeCountsTaskBehindDelayedPredecessorAndSurvivesTakeover() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account-1", "charge", "refund");
+        broker.failTask(broker.leaseTask("charge"), "retry_delay_millis: 100000");
+        broker.advanceMillis(60_000);
+        assertHeldMillis(60_000);
+        assertEquals(0, getBacklog().getOldestReadyMillis());
+
+        broker.restart();
+        assertEquals(60_000, (double) getBacklog().getOldestHeldMillis(), 5_000);
+
+        broker.advanceMillis(100_000);
+        broker.enqueueTasks("charges", "account-1", "fee");
+        broker.completeTask(broker.leaseTask("charge"));
+        broker.advanceMillis(5_000);
+        assertHeldMillis(5_000);
+        broker.completeTask(broker.leaseTask("refund"));
+        broker.advanceMillis(2_000);
+        assertHeldMillis(0);
+    }
+
+    @Test
+    void heldAgeCountsPausedQueue() {
+        broker.createQueue("charges", "paused: true");
+        broker.enqueueTasks("charges", "account-1", "charge");
+        broker.advanceMillis(60_000);
+        assertHeldMillis(60_000);
+    }
+
+    @Test
+    void heldAgeCountsPausedKeyWhoseTaskPrecedesTheMeasuredOne() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account-1", "old");
+        broker.advanceMillis(100_000);
+        broker.enqueueTasks("charges", "account-2", "charge", "refund");
+        broker.advanceMillis(10_000);
+        assertHeldMillis(10_000);
+
+        broker.call("update_ordering_key {queue: 'charges' ordering_key: 'account-1' paused: true}");
+        broker.advanceMillis(60_000);
+        assertHeldMillis(170_000);
+    }
+
+    @Test
+    void heldAgeExcludesTheTimeBeforeAScheduledTaskIsDue() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account-1", "charge");
+        long scheduleAt = search("text: 'charge'").getTasks(0).getEnqueuedAt() + 100_000;
+        broker.call(
+                "enqueue_task {queue: 'charges' task_key: 'payout' ordering_key: 'account-1' payload: '' schedule_at: "
+                        + scheduleAt + "}");
+        broker.advanceMillis(90_000);
+        assertHeldMillis(0);
+        broker.advanceMillis(30_000);
+        assertHeldMillis(20_000);
+    }
+
+    @Test
+    void heldAgeCoversMorePartitionsThanOneBatch() {
+        for (int index = 0; index < 150; index++) {
+            createQueue("queue-" + index, 1);
+            broker.enqueueTasks("queue-" + index, "account-1", "charge", "refund");
+        }
+        broker.advanceMillis(60_000);
+        var unused = getBacklog();
+        broker.advanceMillis(2_000);
+        assertEquals(
+                150,
+                broker.call("list_backlogs {sort_by: OLDEST_HELD page_size: 200}")
+                        .getListBacklogs()
+                        .getQueuesCount());
+    }
+
+    @Test
+    void failureCountsSurviveTakeover() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account-1", "declined");
+        for (int attempt = 0; attempt < 3; attempt++)
+            broker.failTask(broker.leaseTask("declined"), "retry_delay_millis: 0");
+        broker.drainTasks();
+        broker.enqueueTasks("charges", "account-2", "delayed");
+        broker.failTask(broker.leaseTask("delayed"), "retry_delay_millis: 3600000");
+        broker.restart();
+        assertEquals(3, getBacklog().getTopQueues(0).getRecentFailureCount());
+        broker.advanceMillis(900_000);
+        assertEquals(1, getBacklog().getTopQueues(0).getRecentFailureCount());
+
+        broker.call("repair_task {queue: 'charges' task_key: 'delayed' action: RETRY}");
+        broker.restart();
+        assertEquals(0, getBacklog().getTopQueues(0).getRecentFailureCount());
+    }
+
+    @Test
     void topQueuesAreBoundedAndIncludeSmallQueueWithBlockedTask() {
         createQueue("small", 1);
         broker.enqueueTasks("small", "account-1", "declined");
@@ -171,6 +264,12 @@ class MonitoringTest {
     private void createQueue(String name, int partitionCount) {
         broker.call("create_queue {queue: '%s' ordering_group: '%s' partition_count: %d}"
                 .formatted(name, name, partitionCount));
+    }
+
+    private void assertHeldMillis(long expectedMillis) {
+        Backlog backlog = getBacklog();
+        assertEquals((double) expectedMillis, (double) backlog.getOldestHeldMillis(), 1_000);
+        assertEquals(backlog.getOldestHeldMillis(), backlog.getTopQueues(0).getOldestHeldMillis());
     }
 
     private Backlog getBacklog() {

@@ -47,6 +47,27 @@ class ClusterStatusScenarioTest {
     }
 
     @Test
+    void eachBrokerWithANewNameReplacesOneLostBroker() {
+        assertEquals(Health.HEALTHY, getSettledCluster().getHealth());
+        getNode("broker-2").kill();
+        assertEquals(1, getSettledCluster().getLostBrokersCount());
+        getNode("broker-3").kill();
+        scenario.cluster.startBroker("replacement-0");
+        assertEquals(1, getSettledCluster().getLostBrokersCount());
+
+        scenario.cluster.getBroker("broker-1").stopGracefully();
+        assertEquals(1, getSettledCluster().getLostBrokersCount());
+        scenario.cluster.startBroker("broker-1");
+        assertEquals(1, getSettledCluster().getLostBrokersCount());
+
+        scenario.cluster.startBroker("replacement-1");
+        assertEquals(List.of(), getSettledCluster().getFaultsList());
+        getNode("replacement-0").kill();
+        assertEquals(
+                List.of("broker replacement-0 is lost"), getSettledCluster().getFaultsList());
+    }
+
+    @Test
     void gracefulStopIsNoFault() {
         scenario.cluster.getBroker("broker-3").stopGracefully();
         Cluster cluster = getSettledCluster();

@@ -89,6 +89,15 @@ class EvictedBacklogScenarioTest {
     }
 
     @Test
+    void reportsTheAgeOfAWaitingTask() {
+        scenario.enqueueTask("account", "first");
+        scenario.enqueueTask("account", "successor");
+        scenario.scheduler.runFor(80 * SECOND);
+        evictPartitions();
+        assertTrue(findQueue(getClusterBacklog()).getOldestHeldMillis() >= 80_000);
+    }
+
+    @Test
     void marksTheBacklogAsPartialUntilTheStoreAnswers() {
         createEvictedBacklog();
         scenario.crashOwner();

@@ -104,6 +104,10 @@ final class MetricsPage {
                 "fenceq_oldest_ready_task_age_seconds",
                 "How long the next task to be handed out has been ready; the maximum over unpaused partitions.",
                 (double) backlog.getOldestReadyMillis() / 1e3);
+        addFractionalGauge(
+                "fenceq_oldest_held_task_age_seconds",
+                "How long the oldest task has waited behind a predecessor, in a paused ordering key or in a paused queue.",
+                (double) backlog.getOldestHeldMillis() / 1e3);
         for (FieldDescriptor state : TaskCounts.getDescriptor().getFields()) {
             int number = state.getNumber();
             if (number == TaskCounts.COMPLETED_FIELD_NUMBER || number == TaskCounts.CANCELLED_FIELD_NUMBER) continue;
@@ -132,6 +136,14 @@ final class MetricsPage {
                         "fenceq_queue_recent_task_failures",
                         "The highest failure count among the tasks that failed in the last 5 minutes and were to be retried.",
                         queue.getRecentFailureCount(),
+                        "queue",
+                        queue.getQueue());
+            }
+            if (queue.getOldestHeldMillis() > 0) {
+                addFractionalGauge(
+                        "fenceq_queue_oldest_held_task_age_seconds",
+                        "How long the oldest task has waited behind a predecessor or for a resume, in this broker's top queues.",
+                        (double) queue.getOldestHeldMillis() / 1e3,
                         "queue",
                         queue.getQueue());
             }

@@ -203,6 +203,7 @@ public final class QueueCommand {
         private static final ImmutableMap<String, BacklogOrder> ORDERS_BY_NAME = ImmutableMap.of(
                 "backlog", BacklogOrder.UNFINISHED_TASKS,
                 "age", BacklogOrder.OLDEST_READY,
+                "held", BacklogOrder.OLDEST_HELD,
                 "blocked", BacklogOrder.BLOCKED_TASKS,
                 "dead-lettered", BacklogOrder.DEAD_LETTERED_TASKS,
                 "failures", BacklogOrder.RECENT_FAILURES);

@@ -123,7 +123,15 @@ public final class ClusterView {
 
     public static void printBacklogs(PrintWriter output, List<QueueBacklog> queues) {
         Table table = new Table(
-                "TOP QUEUE", "STATUS", "BLOCKED", "DEAD", "READY", "WAITING", "OLDEST READY", "MOST FAILURES");
+                "TOP QUEUE",
+                "STATUS",
+                "BLOCKED",
+                "DEAD",
+                "READY",
+                "WAITING",
+                "OLDEST READY",
+                "OLDEST HELD",
+                "MOST FAILURES");
         for (QueueBacklog queue : queues) {
             TaskCounts counts = queue.getCounts();
             table.addRow(
@@ -134,6 +142,7 @@ public final class ClusterView {
                     counts.getReady(),
                     counts.getWaiting(),
                     counts.getReady() == 0 ? "" : Durations.formatElapsed(queue.getOldestReadyMillis()),
+                    queue.getOldestHeldMillis() == 0 ? "" : Durations.formatElapsed(queue.getOldestHeldMillis()),
                     queue.getRecentFailureCount());
         }
         table.printTo(output);

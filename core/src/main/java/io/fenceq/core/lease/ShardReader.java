@@ -102,6 +102,10 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         enqueue(read);
     }
 
+    public boolean isClosed() {
+        return isClosed;
+    }
+
     public void close() {
         isClosed = true;
         unsent.clear();

@@ -147,7 +147,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
      * has no owner, so a deadline can pass late but never early.
      */
     public long getShardTimeMillis() {
-        return (context.getNanos() + shardTimeOffsetNanos) / MILLISECOND;
+        return toShardTimeMillis(context.getNanos());
+    }
+
+    public long toShardTimeMillis(long brokerNanos) {
+        return (brokerNanos + shardTimeOffsetNanos) / MILLISECOND;
     }
 
     /** See {@link Store#getWallMillis}. */

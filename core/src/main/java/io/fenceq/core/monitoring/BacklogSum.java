@@ -44,6 +44,7 @@ public final class BacklogSum {
     private static final ImmutableMap<BacklogOrder, ToLongFunction<Tally>> SCORES_BY_ORDER = ImmutableMap.of(
             BacklogOrder.UNFINISHED_TASKS, Tally::countUnfinished,
             BacklogOrder.OLDEST_READY, tally -> tally.oldestReadyMillis,
+            BacklogOrder.OLDEST_HELD, tally -> tally.oldestHeldMillis,
             BacklogOrder.BLOCKED_TASKS, tally -> tally.blocked,
             BacklogOrder.DEAD_LETTERED_TASKS, tally -> tally.deadLettered,
             BacklogOrder.RECENT_FAILURES, tally -> tally.recentFailureCount);
@@ -64,9 +65,11 @@ public final class BacklogSum {
             sum.isPartial |= backlog.getPartial();
             sum.pausedReadyCount += backlog.getPausedReadyCount();
             sum.total.addCounts(backlog.getCounts(), backlog.getOldestReadyMillis());
+            sum.total.addHeldTask(backlog.getOldestHeldMillis());
             for (QueueBacklog queue : backlog.getTopQueuesList()) {
                 Tally tally = sum.talliesByQueue.computeIfAbsent(queue.getQueue(), Tally::new);
                 tally.addCounts(queue.getCounts(), queue.getOldestReadyMillis());
+                tally.addHeldTask(queue.getOldestHeldMillis());
                 tally.isPaused = queue.getPaused();
                 if (queue.hasCoverage()) tally.addCoverage(queue.getCoverage());
                 tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getRecentFailureCount());
@@ -95,7 +98,10 @@ public final class BacklogSum {
         tally.recentFailureCount = Math.max(tally.recentFailureCount, partition.getReportedFailureCount());
         tally.addPartition(partition, oldestReadyMillis);
         total.addPartition(partition, tally.isPaused ? 0 : oldestReadyMillis);
-        if (tally.isPaused) pausedReadyCount += partition.countTasks(TaskState.READY);
+        if (tally.isPaused) {
+            pausedReadyCount += partition.countTasks(TaskState.READY);
+            addHeldTask(tally, oldestReadyMillis);
+        }
         keepTallyIfRanked(tally);
     }
 
@@ -108,8 +114,19 @@ public final class BacklogSum {
         tally.recentFailureCount = Math.max(tally.recentFailureCount, queue.getReportedFailureCount(nowNanos));
         tally.addTasks(backlog::countTasks, backlog.continuedCount);
         tally.oldestReadyMillis = Math.max(tally.oldestReadyMillis, backlog.getOldestReadyMillis(nowNanos));
-        if (!tally.isPaused) total.oldestReadyMillis = Math.max(total.oldestReadyMillis, tally.oldestReadyMillis);
+        if (tally.isPaused) addHeldTask(tally, tally.oldestReadyMillis);
+        else total.oldestReadyMillis = Math.max(total.oldestReadyMillis, tally.oldestReadyMillis);
         keepTallyIfRanked(tally);
+    }
+
+    /** A partition of {@code queue} has been added with a waiting task. */
+    void addWaitingAge(String queue, long ageMillis) {
+        addHeldTask(requireNonNull(talliesByQueue.get(queue), queue), ageMillis);
+    }
+
+    private void addHeldTask(Tally tally, long ageMillis) {
+        tally.addHeldTask(ageMillis);
+        total.addHeldTask(ageMillis);
     }
 
     void markPartial() {
@@ -175,6 +192,7 @@ public final class BacklogSum {
                 .setPartial(isPartial)
                 .setCounts(total.createCounts())
                 .setPausedReadyCount(pausedReadyCount)
+                .setOldestHeldMillis(total.oldestHeldMillis)
                 .setOldestReadyMillis(total.oldestReadyMillis);
         ranksByQueue.forEach((queue, rank) -> {
             Tally tally = requireNonNull(talliesByQueue.get(queue));
@@ -183,6 +201,7 @@ public final class BacklogSum {
                     .setRank(rank)
                     .setCounts(tally.createCounts())
                     .setOldestReadyMillis(tally.oldestReadyMillis)
+                    .setOldestHeldMillis(tally.oldestHeldMillis)
                     .setPaused(tally.isPaused)
                     .setRecentFailureCount(tally.recentFailureCount);
             if (tally.coverage != null)
@@ -268,6 +287,7 @@ public final class BacklogSum {
         long scheduled;
         long continued;
         long oldestReadyMillis;
+        long oldestHeldMillis;
         int recentFailureCount;
         boolean isPaused;
         boolean isPartitioned;
@@ -283,6 +303,10 @@ public final class BacklogSum {
 
         long countUnfinished() {
             return waiting + ready + leased + delayed + blocked;
+        }
+
+        void addHeldTask(long ageMillis) {
+            oldestHeldMillis = Math.max(oldestHeldMillis, ageMillis);
         }
 
         void addCoverage(PartitionCoverage addedCoverage) {

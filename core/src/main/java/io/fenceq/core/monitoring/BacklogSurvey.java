@@ -9,6 +9,7 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.partition.EvictedBacklog;
 import io.fenceq.core.shard.partition.EvictedQueues;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,17 +31,25 @@ final class BacklogSurvey {
     private static final long PAGE_READ_DELAY_NANOS = 20 * MILLISECOND;
     /** The reads of evicted partitions continue after this timeout, for the next survey. */
     private static final long EVICTED_READ_TIMEOUT_NANOS = 500 * MILLISECOND;
+    /** So do the reads of the waiting tasks' ages. */
+    private static final long WAITING_AGE_TIMEOUT_NANOS = 250 * MILLISECOND;
 
     private final Context context;
     private final EvictedQueues evictedQueues;
     private final Supplier<List<Shard>> listShards;
+    private final WaitingAgeReader waitingAges;
     private final Timers.Timer stepTimer;
+    private final Timers.Timer waitingAgeTimer;
     private final Timers.Timer expiryTimer;
     private final ArrayDeque<Shard> remainingShards = new ArrayDeque<>();
     private final ArrayDeque<QueuePartition> remainingPartitions = new ArrayDeque<>();
     private final ArrayDeque<EvictedBacklog> remainingBacklogs = new ArrayDeque<>();
+    private final ArrayDeque<WaitingAgeReader.Entry> remainingWaitingAges = new ArrayDeque<>();
     private List<Consumer<BacklogSum>> callbacks = new ArrayList<>();
     private BacklogSum sum = new BacklogSum();
+    /** The partitions of {@link #sum} that have waiting tasks. */
+    private List<WaitingAgeReader.Entry> waitingEntries = new ArrayList<>();
+
     private boolean hasMissingPages;
     private boolean isSecondPass;
     private boolean isResultCurrent;
@@ -49,6 +58,8 @@ final class BacklogSurvey {
         this.context = context;
         this.evictedQueues = evictedQueues;
         this.listShards = listShards;
+        waitingAges = new WaitingAgeReader(context);
+        waitingAgeTimer = context.timers.create(this::addWaitingAges);
         stepTimer = context.timers.create(this::visitPartitions);
         expiryTimer = context.timers.create(this::discardResult);
     }
@@ -64,15 +75,20 @@ final class BacklogSurvey {
         isSecondPass = false;
         startPass(EVICTED_READ_TIMEOUT_NANOS);
         evictedQueues.completeBacklogs(() -> {
-            if (!callbacks.isEmpty()) stepTimer.scheduleWithin(0);
+            if (!callbacks.isEmpty() && remainingWaitingAges.isEmpty()) stepTimer.scheduleWithin(0);
         });
     }
 
     private void startPass(long delayNanos) {
-        sum = new BacklogSum();
+        resetSum();
         hasMissingPages = false;
         remainingShards.addAll(listShards.get());
         stepTimer.scheduleWithin(delayNanos);
+    }
+
+    private void resetSum() {
+        sum = new BacklogSum();
+        waitingEntries = new ArrayList<>();
     }
 
     private boolean isPassFinished() {
@@ -87,8 +103,11 @@ final class BacklogSurvey {
                 hasMissingPages |= oldestReadyMillis < 0;
                 if (oldestReadyMillis < 0) cost += PAGE_READ_COST;
                 sum.addPartition(partition, oldestReadyMillis);
+                if (partition.countTasks(TaskState.WAITING) > 0)
+                    waitingEntries.add(waitingAges.getEntry(
+                            partition.getStorage(), partition.getQueueId(), partition.getQueueName()));
             } else if (!remainingBacklogs.isEmpty()) {
-                sum.addEvictedBacklog(remainingBacklogs.remove(), context.getNanos());
+                addEvictedBacklog(remainingBacklogs.remove());
             } else if (evictedQueues.isEmpty()) {
                 addShard(remainingShards.remove());
             } else {
@@ -102,8 +121,38 @@ final class BacklogSurvey {
             startPass(PAGE_READ_DELAY_NANOS);
         } else {
             if (hasMissingPages && !evictedQueues.isEmpty()) sum.markPartial();
-            publishResult();
+            readWaitingAges();
         }
+    }
+
+    private void addEvictedBacklog(EvictedBacklog backlog) {
+        sum.addEvictedBacklog(backlog, context.getNanos());
+        if (backlog.countTasks(TaskState.WAITING) == 0) return;
+        backlog.queue.forEachShardWithWaitingTasks(storage ->
+                waitingEntries.add(waitingAges.getEntry(storage, backlog.queue.queueId, backlog.queue.name)));
+    }
+
+    private void readWaitingAges() {
+        remainingWaitingAges.addAll(waitingEntries);
+        waitingEntries = new ArrayList<>();
+        waitingAges.removeUnusedEntries();
+        if (remainingWaitingAges.isEmpty()) {
+            publishResult();
+            return;
+        }
+        waitingAgeTimer.scheduleWithin(WAITING_AGE_TIMEOUT_NANOS);
+        waitingAges.startPass(() -> {
+            if (!remainingWaitingAges.isEmpty()) waitingAgeTimer.scheduleWithin(0);
+        });
+    }
+
+    private void addWaitingAges() {
+        for (int cost = 0; cost < MAX_STEP_COST && !remainingWaitingAges.isEmpty(); cost++) {
+            WaitingAgeReader.Entry entry = remainingWaitingAges.remove();
+            sum.addWaitingAge(entry.queueName, entry.getAgeMillis());
+        }
+        if (remainingWaitingAges.isEmpty()) publishResult();
+        else waitingAgeTimer.scheduleWithin(STEP_INTERVAL_NANOS);
     }
 
     private void addShard(Shard shard) {
@@ -116,7 +165,7 @@ final class BacklogSurvey {
 
     /** An evicted backlog spans shards. Listing all at one instant counts each partition once, even if it moves later. */
     private void restartWithAllShards() {
-        sum = new BacklogSum();
+        resetSum();
         remainingShards.clear();
         listShards.get().forEach(this::addShard);
         evictedQueues.listBacklogs().forEach(remainingBacklogs::add);

@@ -297,7 +297,8 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     @Override
     public void appendScheduledTask(TaskRow task) {
-        appendTask(task, 0);
+        // If the task must wait, monitoring counts its age from this time on.
+        appendTask(task, storage.tenure.getShardTimeMillis());
     }
 
     @Override

@@ -95,6 +95,7 @@ public final class EvictedPartitions {
         queue.setFlag(Flag.EVICTED, shardId, true);
         queue.addToBacklog(partition);
         queue.setFlag(Flag.SCHEDULED, shardId, partition.countTasks(TaskState.SCHEDULED) > 0);
+        queue.setFlag(Flag.WAITING, shardId, partition.countTasks(TaskState.WAITING) > 0);
         if (partition.countTasks(TaskState.READY) == 0 || partition.isPaused()) return;
         if (partitions.operations.isShardOpen()) queue.setFlag(Flag.READY, shardId, true);
         else unpublishedQueueIds.add(queue.queueId);

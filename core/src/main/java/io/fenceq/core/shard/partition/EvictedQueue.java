@@ -5,14 +5,17 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.proto.PartitionRecordOrBuilder;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.shard.storage.ShardStorage;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What an owner keeps of one queue's evicted partitions: the queue's identity and backlog, and five bits per partition. */
+/** What an owner keeps of one queue's evicted partitions: the queue's identity and backlog, and six bits per partition. */
 public final class EvictedQueue {
     enum Flag {
         EVICTED,
         SCHEDULED,
+        WAITING,
         /** The shard is open, and the partition has ready tasks and is not paused. */
         READY,
         /** The backlog lacks the partition's counts. */
@@ -67,6 +70,11 @@ public final class EvictedQueue {
         return isPaused;
     }
 
+    public void forEachShardWithWaitingTasks(Consumer<ShardStorage> action) {
+        for (int index = findIndex(Flag.WAITING, 0); index >= 0; index = findIndex(Flag.WAITING, index + 1))
+            action.accept(queues.getStorage(getShardId(index)));
+    }
+
     /** See {@link QueuePartition#getReportedFailureCount}. */
     public int getReportedFailureCount(long nowNanos) {
         return Math.max(getRecentFailureCount(nowNanos), longBackoffs.getMaxFailureCount(nowNanos));
@@ -109,9 +117,7 @@ public final class EvictedQueue {
         queues.backlogReader.invalidateRead(shardId, this);
         if (!hasFlag(Flag.UNCOUNTED, shardId)) backlog = backlog.withPartition(encodeCounts(partition), -1);
         if (shardId == oldestShardId) partition.readyTasks.restoreFirstReadyNanos(backlog.firstReadyNanos);
-        partition.longBackoffs = longBackoffs.selectShard(shardId);
         removePartition(shardId);
-        if (isEmpty()) partition.recentFailures = recentFailures;
     }
 
     /** The partition's part of the backlog is unknown, so the others must be counted again. */
@@ -191,6 +197,7 @@ public final class EvictedQueue {
             case SCHEDULED -> 2 * partitionCount;
             case UNCOUNTED -> 3 * partitionCount;
             case UNMEASURED -> 4 * partitionCount;
+            case WAITING -> 5 * partitionCount;
         };
     }
 }

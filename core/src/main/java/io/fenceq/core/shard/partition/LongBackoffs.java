@@ -2,6 +2,9 @@ package io.fenceq.core.shard.partition;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.FailureReport;
+import io.fenceq.core.proto.PartitionRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,6 +26,28 @@ final class LongBackoffs {
 
     private LongBackoffs(List<Entry> entries) {
         this.entries = entries;
+    }
+
+    static LongBackoffs decode(PartitionRecord record, Tenure tenure) {
+        if (record.getLongBackoffsCount() == 0) return EMPTY;
+        return new LongBackoffs(record.getLongBackoffsList().stream()
+                .map(report -> new Entry(
+                        tenure.getShard(),
+                        report.getTaskId(),
+                        report.getFailureCount(),
+                        tenure.toBrokerNanos(report.getExpiryMillis())))
+                .toList());
+    }
+
+    /** All entries must be of the shard of {@code tenure}. */
+    void encode(PartitionRecord.Builder record, Tenure tenure, long nowNanos) {
+        for (Entry entry : entries) {
+            if (nowNanos >= entry.expiryNanos) continue;
+            record.addLongBackoffs(FailureReport.newBuilder()
+                    .setTaskId(entry.taskId)
+                    .setFailureCount(entry.failureCount)
+                    .setExpiryMillis(tenure.toShardTimeMillis(entry.expiryNanos)));
+        }
     }
 
     int getMaxFailureCount(long nowNanos) {
@@ -48,10 +73,6 @@ final class LongBackoffs {
 
     LongBackoffs withoutShard(int shardId) {
         return filterEntries(entry -> entry.shardId != shardId);
-    }
-
-    LongBackoffs selectShard(int shardId) {
-        return filterEntries(entry -> entry.shardId == shardId);
     }
 
     LongBackoffs mergeEntries(LongBackoffs other, long nowNanos) {

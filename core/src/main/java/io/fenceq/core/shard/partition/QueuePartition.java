@@ -13,6 +13,7 @@ import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.ratelimit.PermitPools;
 import io.fenceq.core.shard.storage.Row;
+import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.Partition;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.TaskState;
@@ -57,7 +58,7 @@ public final class QueuePartition extends Row {
 
     /** The descriptor with its labels, only until it is written. */
     private @Nullable QueueDescriptor pendingLabelCopy;
-    /** An {@link EvictedQueue} keeps it during an eviction. */
+
     @Nullable
     RecentFailures recentFailures;
 
@@ -85,6 +86,10 @@ public final class QueuePartition extends Row {
 
     public int getShardId() {
         return storage.getShardId();
+    }
+
+    public ShardStorage getStorage() {
+        return storage;
     }
 
     public long getQueueId() {
@@ -263,6 +268,8 @@ public final class QueuePartition extends Row {
         counters.decode(record);
         readyTasks.decode(record);
         sharedDelay.decode(record);
+        recentFailures = RecentFailures.decode(record, storage.tenure);
+        longBackoffs = LongBackoffs.decode(record, storage.tenure);
         hasDiscardedTaskKeys = !record.hasHasDiscardedTaskKeys() || record.getHasDiscardedTaskKeys();
         countedTotals = computeTotals();
     }
@@ -293,6 +300,8 @@ public final class QueuePartition extends Row {
         sharedDelay.encode(record);
         counters.encode(record);
         readyTasks.encode(record);
+        if (recentFailures != null) recentFailures.encode(record, storage.tenure, storage.context.getNanos());
+        if (longBackoffs != LongBackoffs.EMPTY) longBackoffs.encode(record, storage.tenure, storage.context.getNanos());
         storage.resources.rowEncoder.putRow(mutations, recordKey, record.build()::writeTo);
     }
 

@@ -2,6 +2,9 @@ package io.fenceq.core.shard.partition;
 
 import static io.fenceq.core.common.Context.SECOND;
 
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.FailureReport;
+import io.fenceq.core.proto.PartitionRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The highest failure count among the tasks of one partition that recently failed and were to be retried. */
@@ -14,6 +17,21 @@ final class RecentFailures {
 
     static int getMaxFailureCount(@Nullable RecentFailures failures, long nowNanos) {
         return failures != null && nowNanos < failures.expiryNanos ? failures.maxFailureCount : 0;
+    }
+
+    static @Nullable RecentFailures decode(PartitionRecord record, Tenure tenure) {
+        if (!record.hasRecentFailure()) return null;
+        var failures = new RecentFailures();
+        failures.maxFailureCount = record.getRecentFailure().getFailureCount();
+        failures.expiryNanos = tenure.toBrokerNanos(record.getRecentFailure().getExpiryMillis());
+        return failures;
+    }
+
+    void encode(PartitionRecord.Builder record, Tenure tenure, long nowNanos) {
+        if (nowNanos >= expiryNanos) return;
+        record.setRecentFailure(FailureReport.newBuilder()
+                .setFailureCount(maxFailureCount)
+                .setExpiryMillis(tenure.toShardTimeMillis(expiryNanos)));
     }
 
     void recordFailure(int failureCount, long nowNanos) {

@@ -1,0 +1,151 @@
+package io.fenceq.core.monitoring;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+import static io.fenceq.core.common.Context.SECOND;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.format.TaskRecords;
+import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from the store how long each partition's first waiting task has waited, so that no transition of a task needs to
+ * track that. A pass over the partitions runs only after a survey, and has a bounded rate. See journal/held-task-age.md.
+ */
+final class WaitingAgeReader {
+    private static final int MAX_BATCH_PARTITIONS = 64;
+    private static final long BATCH_INTERVAL_NANOS = 250 * MILLISECOND;
+
+    /** A scan begins at the previous result, past the tombstones. The pause of a key can make a lower ID wait. */
+    private static final long FULL_SCAN_INTERVAL_NANOS = 60 * SECOND;
+
+    private record PartitionKey(ShardStorage storage, long queueId) {}
+
+    private final Context context;
+    private final Timers.Timer batchTimer;
+    private final ArrayDeque<Entry> unreadEntries = new ArrayDeque<>();
+    private final List<Entry> pendingEntries = new ArrayList<>();
+    private Map<PartitionKey, Entry> entries = new LinkedHashMap<>();
+    private Map<PartitionKey, Entry> usedEntries = new LinkedHashMap<>();
+    private @Nullable Runnable onBatchEnded;
+
+    WaitingAgeReader(Context context) {
+        this.context = context;
+        batchTimer = context.timers.create(this::startBatch);
+    }
+
+    /** The partition has waiting tasks. */
+    Entry getEntry(ShardStorage storage, long queueId, String queueName) {
+        return usedEntries.computeIfAbsent(
+                new PartitionKey(storage, queueId),
+                key -> entries.containsKey(key) ? entries.get(key) : new Entry(storage, queueId, queueName));
+    }
+
+    /** Keeps the entries that {@link #getEntry} has returned since the previous call. */
+    void removeUnusedEntries() {
+        entries = usedEntries;
+        usedEntries = new LinkedHashMap<>();
+    }
+
+    /** Continues the running pass, if there is one. Calls {@code onEnd} when no read is pending, or never. */
+    void startPass(Runnable onEnd) {
+        onBatchEnded = onEnd;
+        if (!unreadEntries.isEmpty()) return;
+        unreadEntries.addAll(entries.values());
+        startBatch();
+    }
+
+    private void startBatch() {
+        // The reads of a closed shard are never answered.
+        pendingEntries.removeIf(entry -> entry.storage.reader.isClosed());
+        while (pendingEntries.size() < MAX_BATCH_PARTITIONS && !unreadEntries.isEmpty()) {
+            Entry entry = unreadEntries.remove();
+            if (entry.storage.reader.isClosed() || pendingEntries.contains(entry)) continue;
+            pendingEntries.add(entry);
+            entry.readFirstPointer();
+        }
+        if (!unreadEntries.isEmpty()) batchTimer.scheduleWithin(BATCH_INTERVAL_NANOS);
+    }
+
+    /** The measurement of one partition in one tenure. */
+    final class Entry {
+        final String queueName;
+        private final ShardStorage storage;
+        private final long queueId;
+        private long fromTaskId;
+        private long nextFullScanNanos;
+        private long ageMillis;
+
+        private Entry(ShardStorage storage, long queueId, String queueName) {
+            this.storage = storage;
+            this.queueId = queueId;
+            this.queueName = queueName;
+            nextFullScanNanos = context.getNanos();
+        }
+
+        /** Returns the age at the latest read, or 0 before the first. The task may have run since. */
+        long getAgeMillis() {
+            return ageMillis;
+        }
+
+        private void readFirstPointer() {
+            if (context.getNanos() >= nextFullScanNanos) {
+                fromTaskId = 0;
+                nextFullScanNanos = context.getNanos() + FULL_SCAN_INTERVAL_NANOS;
+            }
+            byte table = RowKeys.getStateTable(TaskState.WAITING);
+            storage.reader.scanRows(
+                    RowKeys.forPair(table, queueId, fromTaskId),
+                    RowKeys.forPair(table, queueId, Long.MAX_VALUE),
+                    1,
+                    page -> {
+                        if (page.rows().isEmpty()) finishRead(0);
+                        else
+                            readTask(RowValues.parseValue(
+                                    TaskPointer.parser(), page.rows().get(0).value()));
+                    });
+        }
+
+        private void readTask(TaskPointer pointer) {
+            fromTaskId = pointer.getTaskId();
+            storage.reader.readRow(
+                    pointer.getTaskRow().toByteArray(),
+                    TaskRow.estimateBytes(pointer),
+                    value -> finishRead(value == null ? 0 : computeAgeMillis(TaskRecords.parseRecord(value))));
+        }
+
+        /** Counts from the enqueue, the latest attempt or repair, or the time at which a scheduled task became due. */
+        private long computeAgeMillis(TaskRecord task) {
+            if (task.getState() != TaskState.WAITING) return 0;
+            long startMillis = task.getEnqueuedAt();
+            for (TaskEvent event : task.getHistoryList()) startMillis = Math.max(startMillis, event.getTime());
+            long waitMillis = context.getWallMillis() - startMillis;
+            boolean wasScheduled =
+                    task.getBodyId() != 0 && task.getHistoryCount() == 0 && task.getDeadlineMillis() != 0;
+            if (wasScheduled) waitMillis = storage.tenure.getShardTimeMillis() - task.getDeadlineMillis();
+            return Math.max(0, waitMillis);
+        }
+
+        private void finishRead(long newAgeMillis) {
+            ageMillis = newAgeMillis;
+            pendingEntries.remove(this);
+            Runnable onEnd = onBatchEnded;
+            if (!pendingEntries.isEmpty() || onEnd == null) return;
+            onBatchEnded = null;
+            onEnd.run();
+        }
+    }
+}

@@ -673,6 +673,189 @@ test("keeps a token from a dashboard under another path prefix", async (context)
   await usePage(cluster.adminToken, steps, proxy.url);
 });
 
+test("shows a task that continues beyond the token's scope, without actions", async () => {
+  for (const queue of ["cards.auth", "books.post", "mail.send"])
+    await callApi("PUT", `queues/${queue}`, { orderingGroup: "cards.accounts", partitionCount: 2 });
+  const continueTask = async (queue, nextQueue) => {
+    const [{ receipt }] = (await callApi("POST", "leases", { queues: [queue], waitMillis: 20_000 })).tasks;
+    await callApi("POST", "leases/complete", { receipt, nextStep: { queue: nextQueue, payload: "" } });
+  };
+  await callApi("POST", "queues/cards.auth/tasks", { taskKey: "auth-1", orderingKey: "cardholder-1", payload: "" });
+  await continueTask("cards.auth", "books.post");
+  await usePage(await createToken("cards", "read,read-payload,administer", "cards.*"), async (page) => {
+    await searchText(page, "auth-1");
+    await page.getByText("continues in queue books.post, beyond the token's scope").waitFor();
+    assert.equal(await page.locator("main button").count(), 0);
+    assert.deepEqual(await page.locator("main a").allInnerTexts(), ["cardholder-1"]);
+    await saveScreenshot(page, "step-beyond-scope");
+    await page.getByRole("link", { name: "cardholder-1" }).click();
+    await page.getByText("Ordering group cards.accounts also has queues beyond that scope").waitFor();
+    await saveScreenshot(page, "key-beyond-scope");
+    await page.getByRole("link", { name: "waiting" }).click();
+    await waitForHeading(page, "cards.auth");
+  });
+  await continueTask("books.post", "mail.send");
+  await usePage(await createToken("books", "read", "books.*"), async (page) => {
+    await searchText(page, "fenceq:books.post/step-2/cards.auth/auth-1");
+    await page.getByText("continues in queue mail.send, beyond the token's scope").waitFor();
+  });
+});
+
+/** Creates a queue whose task `${queue}-1` is leased, and returns the receipt. */
+async function createLeasedTask(queue, orderingKey) {
+  await callApi("PUT", `queues/${queue}`, { orderingGroup: queue, leaseMillis: 600_000 });
+  await callApi("POST", `queues/${queue}/tasks`, { taskKey: `${queue}-1`, orderingKey, payload: "" });
+  return leaseTask(queue);
+}
+
+const leaseTask = async (queue) =>
+  (await callApi("POST", "leases", { queues: [queue], waitMillis: 20_000 })).tasks[0].receipt;
+const failTask = (receipt) => callApi("POST", "leases/fail", { receipt, error: "timeout", retryDelayMillis: 0 });
+
+async function openCancellation(page, taskKey, reason) {
+  await searchText(page, taskKey);
+  await waitForHeading(page, taskKey);
+  await clickButton(page, "Cancel task");
+  await page.getByLabel("Reason").fill(reason);
+}
+
+async function submitCancellation(page) {
+  await page.getByLabel("Run without it").check();
+  await clickButton(page.getByRole("dialog"), "Cancel task");
+}
+
+test("cancels a task that has failed again since its dialog opened", async () => {
+  await failTask(await createLeasedTask("failing", "debtor-1"));
+  await usePage(cluster.adminToken, async (page) => {
+    await openCancellation(page, "failing-1", "paid by hand");
+    await failTask(await leaseTask("failing"));
+    await submitCancellation(page);
+    assert.match(await readNotice(page, "failing-1"), /is cancelled/);
+  });
+  assert.equal((await callApi("GET", "queues/failing/tasks/failing-1")).history.at(-1).detail, "paid by hand");
+});
+
+test("pauses the key of a leased task until it is cancelled or the operator stops", async () => {
+  const receipt = await createLeasedTask("crashing", "debtor-2");
+  await callApi("POST", "queues/crashing/tasks", { taskKey: "crashing-2", orderingKey: "debtor-2", payload: "" });
+  const isKeyPaused = async () => (await callApi("GET", "queues/crashing/keys/debtor-2")).paused;
+  await usePage(cluster.adminToken, async (page) => {
+    await openCancellation(page, "crashing-1", "poison message");
+    await saveScreenshot(page, "cancel-leased");
+    await submitCancellation(page);
+    await clickButton(page, "Stop");
+    await readNotice(page, "was not cancelled");
+    assert.equal(await isKeyPaused(), false);
+
+    await clickButton(page, "Cancel task");
+    assert.equal(await page.getByLabel("Reason").inputValue(), "poison message");
+    await submitCancellation(page);
+    await readNotice(page, "Its key is paused");
+    await saveScreenshot(page, "cancel-waiting");
+    assert.equal(await isKeyPaused(), true);
+    const nextLease = callApi("POST", "leases", { queues: ["crashing"], waitMillis: 20_000 });
+    await failTask(receipt);
+    await readNotice(page, "crashing-1 is cancelled");
+    assert.equal((await nextLease).tasks[0].taskKey, "crashing-2");
+
+    await openCancellation(page, "crashing-2", "");
+    await submitCancellation(page);
+    await readNotice(page, "Its key is paused");
+    await page.reload();
+    await readNotice(page, "may have left its ordering key paused");
+  });
+});
+
+test("keeps an operator's pause, and cancels no task whose attempt completes", async () => {
+  const receipt = await createLeasedTask("finishing", "debtor-3");
+  await callApi("PATCH", "queues/finishing/keys/debtor-3", { paused: true });
+  await usePage(cluster.adminToken, async (page) => {
+    await openCancellation(page, "finishing-1", "");
+    await submitCancellation(page);
+    await readNotice(page, "will be cancelled");
+    await callApi("POST", "leases/complete", { receipt });
+    assert.match(await readNotice(page, "TASK_STATE_CONFLICT"), /is COMPLETED/);
+  });
+  assert.equal((await callApi("GET", "queues/finishing/keys/debtor-3")).paused, true);
+});
+
+test("cancels a leased task at once on request, or if it has no ordering key", async () => {
+  await createLeasedTask("hanging", "debtor-4");
+  await createLeasedTask("keyless");
+  await usePage(cluster.adminToken, async (page) => {
+    await openCancellation(page, "hanging-1", "");
+    await page.getByLabel("Do not wait").check();
+    await submitCancellation(page);
+    await waitForHeading(page, "hanging-1cancelled");
+    await openCancellation(page, "keyless-1", "");
+    await page.keyboard.press("Enter");
+    await waitForHeading(page, "keyless-1cancelled");
+  });
+});
+
+test("opens each page at its top", async () => {
+  await createBacklog("scrolled", 120);
+  await usePage(cluster.adminToken, async (page) => {
+    await searchText(page, "scrolled");
+    await page.getByRole("link", { name: "Next page" }).click();
+    await page.getByText("Page 2").waitFor();
+    assert.equal(await page.evaluate(() => scrollY), 0);
+  });
+});
+
+test("fits a key of 200 characters into a phone's tables", async () => {
+  const longKey = "0123456789".repeat(20);
+  const queue = `long-${"q".repeat(100)}`;
+  await createBlockedKey(queue, `account${longKey}`, [longKey], "the bank answered: insufficient funds on the account");
+  await callApi("POST", `queues/${queue}/tasks`, { taskKey: "short", orderingKey: longKey, payload: "" });
+  await usePage(cluster.adminToken, async (page) => {
+    for (const [name, route] of Object.entries({ queue: `queue?queue=${queue}`, search: `search?text=${longKey}` })) {
+      await page.setViewportSize({ width: 1360, height: 860 });
+      await page.goto(`${cluster.origin}/#/${route}`);
+      await waitForHeading(page, name === "queue" ? queue : longKey);
+      await saveScreenshot(page, `long-key-${name}`);
+      await page.setViewportSize({ width: 360, height: 1200 });
+      await saveScreenshot(page, `long-key-${name}-on-phone`);
+      const getRightEdges = (elements) => elements.map((element) => element.getBoundingClientRect().right);
+      const elements = page.locator("td:has(bdi), td:has(.badge), td > a");
+      assert.ok(Math.max(...(await elements.evaluateAll(getRightEdges))) <= 360, name);
+    }
+  });
+});
+
+test("keeps the keyboard's focus among the actions after a repair", async () => {
+  await createBlockedKey("typed", "typist-1", ["typed-1"], "declined");
+  await usePage(cluster.adminToken, async (page) => {
+    const readFocus = () => page.evaluate(() => document.activeElement.textContent);
+    const confirmByKeyboard = async (name, confirmationName) => {
+      await page.getByRole("button", { name }).press("Enter");
+      await page.getByRole("dialog").getByRole("button", { name: confirmationName }).press("Enter");
+    };
+    await searchText(page, "typist-1");
+    await confirmByKeyboard("Retry task", "Retry task");
+    await waitForHeading(page, "awaiting worker");
+    assert.equal(await readFocus(), "Show payload");
+    await confirmByKeyboard("Pause key", "Pause");
+    await waitForHeading(page, "key paused");
+    assert.equal(await readFocus(), "Resume key");
+  });
+});
+
+test("says that a long history has lost its first events", async () => {
+  await failTask(await createLeasedTask("retried", "debtor-5"));
+  await usePage(cluster.adminToken, async (page) => {
+    const note = page.getByText("Only the latest 16 events are kept");
+    await searchText(page, "retried-1");
+    await waitForHeading(page, "retried-1");
+    assert.equal(await note.count(), 0);
+    for (let index = 0; index < 8; index++) await failTask(await leaseTask("retried"));
+    await page.getByRole("heading", { name: "Attempt 9" }).waitFor();
+    assert.equal(await note.count(), 1);
+    await note.scrollIntoViewIfNeeded();
+    await saveScreenshot(page, "long-history");
+  });
+});
+
 test("marks all data as stale while its broker is dead or frozen", async (context) => {
   let fault;
   const proxy = await startProxy(cluster.origin, () => fault);
@@ -695,7 +878,7 @@ test("marks all data as stale while its broker is dead or frozen", async (contex
 });
 
 test("exports every metric that the alert rules and the Grafana dashboard use", async (context) => {
-  await createBlockedKey("metrics", "account-1", ["blocked"], "declined");
+  await createBlockedKey("metrics", "account-1", ["blocked", "held"], "declined");
   await callApi("POST", "queues/metrics/tasks", { taskKey: "ready", payload: "" });
   await sleep(1_100); // A broker reuses its last count of the backlog for a second.
   const brokers = cluster.nodes.filter((node) => node.role === "broker");

@@ -18,3 +18,15 @@
 **Cost.** A search can take up to 2 s more, and is `truncated` if it has not read all of these tasks by then. Ages are accurate to about a second. During a rolling upgrade, a search with `queue` is `UNAVAILABLE` if it reaches an owner of 0.4.0, which would ignore the field and show other queues; such an owner also names no scheduled tasks.
 
 **Tests.** `OperatorQueryTest`, and the five browser tests from "does not call a state empty…" to "applies the queue prefix…".
+
+## Repairs, scopes and small screens
+
+A second tester (a model) found these.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A task that keeps failing could not be cancelled | The request named the attempt that was shown, and a leased task had no button. | Such a cancellation names only the task's ID and step. If the task is leased, the page pauses its key, waits for the attempt's end, cancels and resumes. `allowLeased` is not the default, because the successor would overlap the attempt. |
+| A blank `PERMISSION_DENIED` page for a task of the token's own queue | The link named the current step, in another team's queue. | It names the step by which the task was found. Actions need the current step's queue. |
+| The focus returned to the top after a repair | The refresh replaced the button. | `focus.js` moves it to the button's successor. |
+
+The pause belongs to the browser tab: if that is closed, the key stays paused, which `FenceqTasksHeld` reports. A deferred cancellation in the broker would avoid this, but needs a stored flag that every outcome checks.

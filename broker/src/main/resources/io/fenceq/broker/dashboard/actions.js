@@ -1,6 +1,7 @@
 // What an operator can do with one queue, key or task. A change reports its result, and then reloads the page's data.
 
 import { fetchResource, getBrokerTime, getSessionSignal, sendChange } from "./api.js";
+import { cancelBetweenAttempts } from "./cancellation.js";
 import {
   closeDialogs,
   createReasonInput,
@@ -12,7 +13,8 @@ import {
   showSuccess,
 } from "./dialogs.js";
 import { createButton, createElement, createUserText, formatConstant, formatEntries, formatTaskCount } from "./dom.js";
-import { isActionAllowed } from "./scope.js";
+import { coversQueue, isActionAllowed } from "./scope.js";
+import { isFinished } from "./task-lookup.js";
 
 const MAX_CANCELLED_SUCCESSORS = 1_000;
 const REPAIR_LABELS = {
@@ -27,9 +29,15 @@ const REPAIRS_BY_STATE = {
   delayed: ["cancel"],
   scheduled: ["runNow", "reschedule", "cancel"],
   ready: ["cancel"],
+  leased: ["cancel"],
   waiting: ["cancel"],
   deadLettered: ["redrive", "cancel"],
 };
+/** A task that is retried passes through these without an operator. */
+const RETRY_CYCLE_STATES = ["ready", "leased", "delayed", "waiting"];
+
+/** The latest repair that has not succeeded, whose reason the task's next dialog offers again. */
+let unfinishedRepair;
 
 /** The last of `segments` names the queue or key. */
 export function createPauseButton(noun, segments, isPaused, unfinishedCount) {
@@ -56,8 +64,9 @@ export function createPauseButton(noun, segments, isPaused, unfinishedCount) {
 }
 
 export function createTaskButtons(task) {
+  if (!coversQueue(task.queue)) return [];
   const repairs = task.awaitsRetry ? ["retry", "cancel"] : (REPAIRS_BY_STATE[task.state] ?? []);
-  const hasPayload = task.state !== "completed" && task.state !== "cancelled";
+  const hasPayload = !isFinished(task);
   return [
     isActionAllowed("read-payload") && hasPayload && createButton("Show payload", () => confirmPayloadRead(task)),
     isActionAllowed("administer") &&
@@ -67,23 +76,33 @@ export function createTaskButtons(task) {
   ];
 }
 
-/** The repair is refused if the task has changed since it was shown. */
+/** The repair is refused if the task has changed since it was shown. A cancellation tolerates further attempts. */
 function confirmRepair(action, task) {
   const shownSuccessors = {};
+  const session = getSessionSignal();
+  const mayBeRunning = action === "cancel" && task.attempt > 0 && RETRY_CYCLE_STATES.includes(task.state);
+  const isRepeated =
+    unfinishedRepair?.session === session &&
+    ["queue", "taskKey", "taskId"].every((field) => unfinishedRepair.task[field] === task[field]);
   const sendRepair = async (fields) => {
+    unfinishedRepair = { session, task, reason: fields.reason };
+    const allowLeased = fields.allowLeased !== undefined;
     const cancelsSuccessors = fields.successors === "cancelSuccessors";
     const scheduleAt = fields.scheduleAt && Date.parse(`${fields.scheduleAt}Z`);
-    const result = await sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
-      ...fields,
-      ...(cancelsSuccessors && shownSuccessors),
-      action,
-      scheduleAt,
-      orderingKey: task.orderingKey,
-      expectedTaskId: task.taskId,
-      expectedState: task.state,
-      expectedAttempt: task.attempt,
-      expectedScheduleAt: task.scheduleAt,
-    });
+    const sendRequest = () =>
+      sendChange("POST", ["queues", task.queue, "tasks", task.taskKey, "repair"], {
+        ...fields,
+        ...(cancelsSuccessors && shownSuccessors),
+        ...(!mayBeRunning && { expectedState: task.state, expectedAttempt: task.attempt }),
+        action,
+        allowLeased,
+        scheduleAt,
+        orderingKey: task.orderingKey,
+        expectedTaskId: task.taskId,
+        expectedScheduleAt: task.scheduleAt,
+      });
+    const result = await (mayBeRunning && !allowLeased ? cancelBetweenAttempts(task, sendRequest) : sendRequest());
+    unfinishedRepair = undefined;
     if (action === "reschedule" && scheduleAt <= getBrokerTime())
       return `Task ${task.taskKey} is due now, because its new time is in the past.`;
     const successorText = cancelsSuccessors
@@ -97,11 +116,22 @@ function confirmRepair(action, task) {
       describeTask(task),
       action === "cancel" && createSuccessorChoice(task, shownSuccessors),
       action === "reschedule" && createTimeInput(task.scheduleAt),
-      createReasonInput("the task's history"),
+      mayBeRunning && createRunningAttemptChoice(task),
+      createReasonInput("the task's history", isRepeated ? unfinishedRepair.reason : ""),
     ],
     createElement(`button.${getVariant(action)}`, REPAIR_LABELS[action]),
     (fields) => runChange(() => sendRepair(fields)),
   );
+}
+
+/** Only a pause of its ordering key keeps a task from being handed out again. */
+function createRunningAttemptChoice({ orderingKey }) {
+  const input = createElement("input", { type: orderingKey ? "checkbox" : "hidden", name: "allowLeased" });
+  if (!orderingKey) return createElement("p.muted", "An attempt that is running may still take effect.", input);
+  return [
+    createElement("p.muted", "If an attempt is running, the key is paused until it ends. Keep this tab open."),
+    createElement("label.choice", input, "Do not wait: the attempt may take effect, and overlap the key's next task"),
+  ];
 }
 
 function createTimeInput(millis) {

@@ -67,7 +67,7 @@ export async function renderOverview({ minutes = "10" }) {
       createTile("Blocked", formatCount(counts.blocked), "need a repair", "blockedTasks", counts.blocked > 0),
       createTile("Ready", formatCount(counts.ready), describeReadyTasks(cluster.backlog), "oldestReady"),
       createTile("Leased", formatCount(counts.leased), "running on workers"),
-      createTile("Waiting", formatCount(counts.waiting), "for their ordering key"),
+      createTile("Waiting", formatCount(counts.waiting), "for their ordering key", "oldestHeld"),
       createTile("Delayed", formatCount(counts.delayed), "until a delay ends"),
       createTile("Scheduled", formatCount(counts.scheduled), "not yet due"),
       createTile("Dead-lettered", formatCount(counts.deadLettered), "can be redriven", "deadLetteredTasks"),
@@ -103,7 +103,7 @@ export async function renderOverview({ minutes = "10" }) {
 
 /** The cluster's figures need a token for all queues. */
 async function renderScopedOverview() {
-  const orders = ["blockedTasks", "deadLetteredTasks", "unfinishedTasks", "oldestReady"];
+  const orders = ["blockedTasks", "deadLetteredTasks", "unfinishedTasks", "oldestReady", "oldestHeld"];
   const pages = await Promise.all(orders.map((order) => fetchBacklogs(order, "", "", SCOPED_QUEUES_PER_ORDER)));
   const queuesByName = new Map(pages.flatMap((page) => page.queues).map((queue) => [queue.queue, queue]));
   const partial = pages.some((page) => page.partial);

@@ -1,6 +1,7 @@
 // Confirmations, and the notice that reports a change.
 
 import { createButton, createElement, createUserText } from "./dom.js";
+import { restoreFocus } from "./focus.js";
 
 const NOTICE_MILLIS = 5_000;
 
@@ -8,7 +9,11 @@ let noticeTimer;
 
 /** Shows a modal dialog, which `closeDialogs` or Escape removes. */
 export function showDialog(content) {
-  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, content);
+  const onclose = () => {
+    dialog.remove();
+    restoreFocus();
+  };
+  const dialog = createElement("dialog", { onclose }, content);
   document.body.append(dialog);
   dialog.showModal();
   return dialog;
@@ -32,11 +37,11 @@ export function showConfirmation(title, content, submitButton, onFields) {
   );
 }
 
-export function createReasonInput(purpose) {
+export function createReasonInput(purpose, value = "") {
   return createElement(
     "label",
     `Reason, for ${purpose}`,
-    createElement("input", { name: "reason", autocomplete: "off" }),
+    createElement("input", { name: "reason", value, autocomplete: "off" }),
   );
 }
 
@@ -61,6 +66,7 @@ export function hideNotice() {
   const notice = document.getElementById("notice");
   notice.replaceChildren();
   notice.hidden = true;
+  restoreFocus();
 }
 
 export function formatFailure(failure) {

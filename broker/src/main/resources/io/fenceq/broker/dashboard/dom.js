@@ -74,7 +74,7 @@ export function createButton(label, onclick, variant = "plain") {
 export function createHeading(kind, title, ...actions) {
   return createElement(
     "div.heading",
-    createElement("div", createElement("p.muted", kind), createElement("h1", title)),
+    createElement("div", createElement("p.muted", kind), createElement("h1", { tabindex: -1 }, title)),
     createElement("div.actions", actions),
   );
 }
@@ -87,13 +87,19 @@ export function createCard(title, ...content) {
   return createElement("section.card", createElement("h2", title), content);
 }
 
-/** A column is {title, render(item), isNumeric}. */
+/** A column is {title, render(item), isNumeric, isLabelled}. Where rows are stacked, the last two show the title. */
 export function createTable(columns, items, emptyText) {
   if (items.length === 0) return createElement("p.empty", emptyText);
   const createRow = (tag, getContent) =>
     createElement(
       "tr",
-      columns.map((column) => createElement(column.isNumeric ? `${tag}.number` : tag, getContent(column))),
+      columns.map((column) =>
+        createElement(
+          column.isNumeric ? `${tag}.number` : tag,
+          { "data-label": Boolean(column.isNumeric || column.isLabelled) && column.title },
+          getContent(column),
+        ),
+      ),
     );
   return createElement(
     "div.scroll",

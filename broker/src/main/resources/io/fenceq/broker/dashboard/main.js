@@ -2,9 +2,11 @@
 
 import { getBrokerTime, getToken, setToken } from "./api.js";
 import { isRepairRunning, reportInterruptedRepair } from "./bulk-repair.js";
+import { reportInterruptedCancellation } from "./cancellation.js";
 import { renderCluster, renderOverview } from "./cluster-pages.js";
 import { closeDialogs, formatFailure, hideNotice, showFailure } from "./dialogs.js";
 import { createBadge, createElement, createUserText, formatRoute, formatTime, updateNode } from "./dom.js";
+import { restoreFocus } from "./focus.js";
 import { renderQueue, renderQueues } from "./queue-pages.js";
 import { coversAllQueues, loadPermissions } from "./scope.js";
 import { renderSearch } from "./search-page.js";
@@ -116,6 +118,13 @@ function showContent(page, content, resetsInputs = false) {
   shownPage = page;
   main.classList.remove("stale");
   loadError.hidden = true;
+  restoreFocus();
+}
+
+/** The pages and the day of a key's finished tasks change only the last section. */
+function scrollAfterNavigation({ oldURL, newURL }) {
+  const [oldRoute, newRoute] = [oldURL, newURL].map((url) => url.replace(/&(day|historyPages)=[^&]*/g, ""));
+  if (oldRoute !== newRoute) scrollTo(0, 0);
 }
 
 function scheduleRefresh() {
@@ -170,13 +179,16 @@ signOutButton.addEventListener("click", () => {
   showContent("sign-in", createSignInForm());
   changeSession(null);
   if (wasRepairRunning) showFailure("Signing out stopped a repair, which may be partly applied.");
+  reportInterruptedCancellation();
 });
 addEventListener("keydown", (event) => {
   if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
   event.preventDefault();
   searchForm.elements.text.select();
 });
+addEventListener("hashchange", scrollAfterNavigation);
 addEventListener("hashchange", () => loadPage(false));
 addEventListener("datachange", () => loadPage(true));
 reportInterruptedRepair();
+reportInterruptedCancellation();
 loadPage(false);

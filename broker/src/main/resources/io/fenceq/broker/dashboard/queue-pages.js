@@ -24,7 +24,7 @@ import {
   getPageToken,
 } from "./dom.js";
 import { countUnfinishedTasks, coversAllQueues, fetchBacklogs, fetchQueues, formatScope } from "./scope.js";
-import { TASK_COLUMNS } from "./task-pages.js";
+import { createTaskColumns } from "./task-pages.js";
 
 const PAGE_SIZE = 50;
 const MAX_SHOWN_PARTITIONS = 64;
@@ -34,6 +34,7 @@ const LABELS_BY_ORDER = new Map([
   ["", "name"],
   ["unfinishedTasks", "backlog"],
   ["oldestReady", "age"],
+  ["oldestHeld", "held"],
   ["blockedTasks", "blocked"],
   ["deadLetteredTasks", "dead-lettered"],
 ]);
@@ -72,7 +73,7 @@ export function createBacklogTable(queues, emptyText) {
     QUEUE_NAME_COLUMN,
     ...createCountColumns(LISTED_STATES),
     {
-      title: "Most failures of a task",
+      title: "Most failures",
       isNumeric: true,
       render: ({ queue, recentFailureCount }) =>
         recentFailureCount > 0 && createLink("queue", { queue, state: "delayed" }, formatCount(recentFailureCount)),
@@ -81,6 +82,11 @@ export function createBacklogTable(queues, emptyText) {
       title: "Oldest ready",
       isNumeric: true,
       render: ({ oldestReadyMillis }) => oldestReadyMillis > 0 && formatDuration(oldestReadyMillis),
+    },
+    {
+      title: "Oldest held",
+      isNumeric: true,
+      render: ({ oldestHeldMillis }) => oldestHeldMillis > 0 && formatDuration(oldestHeldMillis),
     },
   ];
   return createTable(columns, queues, emptyText);
@@ -170,13 +176,13 @@ export async function renderQueue(parameters, isCurrent) {
       createPauseButton("queue", ["queues", name], queue.paused, countUnfinishedTasks(queue.counts)),
     ),
     createElement(
-      "section.card",
+      "section.card.stacked",
       createElement("div.tabs", createElement("nav", tabs), createBulkRepairButton(name, state, queue.counts[state])),
       isPartitioned &&
         page.tasks.length > 0 &&
         createElement("p.muted.caption", "Tasks are listed by partition, so the oldest need not be the first."),
       createTable(
-        [...TASK_COLUMNS, state === "scheduled" && SCHEDULE_COLUMN, isPartitioned && PARTITION_COLUMN].filter(Boolean),
+        createTaskColumns().concat(state === "scheduled" ? SCHEDULE_COLUMN : [], isPartitioned ? PARTITION_COLUMN : []),
         page.tasks,
         getEmptyPageText(parameters.pages, `No task is ${formatConstant(state)}.`),
       ),

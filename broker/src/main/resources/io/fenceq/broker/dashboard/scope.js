@@ -7,6 +7,7 @@ const MAX_RANK = 1_000;
 const SCORES_BY_ORDER = {
   unfinishedTasks: ({ counts }) => countUnfinishedTasks(counts),
   oldestReady: (queue) => queue.oldestReadyMillis ?? 0,
+  oldestHeld: (queue) => queue.oldestHeldMillis ?? 0,
   blockedTasks: ({ counts }) => counts.blocked,
   deadLetteredTasks: ({ counts }) => counts.deadLettered,
 };
@@ -23,6 +24,12 @@ export function isActionAllowed(action) {
 
 export function coversAllQueues() {
   return permissions.queues.includes("*");
+}
+
+export function coversQueue(queue) {
+  return permissions.queues.some((selector) =>
+    selector.endsWith("*") ? queue.startsWith(selector.slice(0, -1)) : queue === selector,
+  );
 }
 
 export function formatScope() {

@@ -14,7 +14,7 @@ import {
 import { createQueueTable } from "./queue-pages.js";
 import { fetchQueues, searchKey } from "./scope.js";
 import { getTaskParameters } from "./task-lookup.js";
-import { QUEUE_COLUMN, TASK_COLUMNS } from "./task-pages.js";
+import { createTaskColumns, QUEUE_COLUMN } from "./task-pages.js";
 
 const SURROUNDING_SPACES = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
 const MAX_SHOWN_QUEUES = 50;
@@ -23,7 +23,7 @@ export async function renderSearch({ text: enteredText = "", prefix = "" }, isCu
   const { text, orderingKeys, tasks, queues, truncated } = await findMatches(enteredText, prefix);
   const routes = [
     ...orderingKeys.map(({ queue }) => formatRoute("key", { queue, orderingKey: text })),
-    ...tasks.map((task) => formatRoute("task", getTaskParameters(task))),
+    ...tasks.map((task) => formatRoute("task", getTaskParameters(task, text))),
     ...queues.map(({ queue }) => formatRoute("queue", { queue })),
   ];
   if (routes.length === 1 && !truncated && isCurrent()) location.replace(routes[0]);
@@ -43,7 +43,7 @@ export async function renderSearch({ text: enteredText = "", prefix = "" }, isCu
       title: "Ordering key",
       render: ({ queue }) => createLink("key", { queue, orderingKey: text }, createUserText(text)),
     },
-    { title: "Ordering group", render: (match) => match.orderingGroup },
+    { title: "Ordering group", isLabelled: true, render: (match) => match.orderingGroup },
   ];
   const emptyText = truncated
     ? "The search ran out of time. Enter a queue prefix."
@@ -55,10 +55,14 @@ export async function renderSearch({ text: enteredText = "", prefix = "" }, isCu
       createElement("form", { onsubmit }, prefixInput),
     ),
     routes.length === 0 && createElement("section.card", createElement("p.empty", emptyText)),
-    orderingKeys.length > 0 && createCard("Ordering keys", createTable(keyColumns, orderingKeys, "")),
-    tasks.length > 0 && createCard("Tasks", createTable([QUEUE_COLUMN, ...TASK_COLUMNS], tasks, "")),
+    orderingKeys.length > 0 && createStackedCard("Ordering keys", keyColumns, orderingKeys),
+    tasks.length > 0 && createStackedCard("Tasks", [QUEUE_COLUMN, ...createTaskColumns(text)], tasks),
     queues.length > 0 && createCard("Queues", createQueueTable(queues)),
   ];
+}
+
+function createStackedCard(title, columns, items) {
+  return createElement("section.card.stacked", createElement("h2", title), createTable(columns, items, ""));
 }
 
 /** A key may begin or end with a space, so pasted spaces are removed only if the exact text matches nothing. */

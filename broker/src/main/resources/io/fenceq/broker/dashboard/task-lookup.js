@@ -1,11 +1,24 @@
 // Names one task in a route, and fetches that task. A task key is unique only within a partition and its retention.
 
 import { ApiError, fetchResource } from "./api.js";
+import { coversQueue } from "./scope.js";
 
-/** The ID of a task can change until it has finished. */
-export function getTaskParameters(task) {
-  const { queue, taskKey, orderingKey, partition } = task;
-  return { queue, taskKey, orderingKey, partition, taskId: isFinished(task) ? task.taskId : undefined };
+const STEP_KEY = /^fenceq:(?<stepQueue>[^/]+)\/step-\d+\/(?<originQueue>[^/]+)\/(?<originTaskKey>.+)$/s;
+
+/** The ID of a task can change until it has finished. `foundTaskKey` is the text by which a search has found it. */
+export function getTaskParameters(task, foundTaskKey) {
+  const { orderingKey, partition } = task;
+  const taskId = isFinished(task) ? task.taskId : undefined;
+  return { ...getReadableName(task, foundTaskKey), orderingKey, partition, taskId };
+}
+
+/** A task whose current step is beyond the token's scope can be read only under the name of an earlier step. */
+function getReadableName({ queue, taskKey }, foundTaskKey) {
+  const step = !coversQueue(queue) && STEP_KEY.exec(taskKey)?.groups;
+  if (!step) return { queue, taskKey };
+  if (foundTaskKey === undefined || foundTaskKey === step.originTaskKey)
+    return { queue: step.originQueue, taskKey: step.originTaskKey };
+  return { queue: STEP_KEY.exec(foundTaskKey).groups.stepQueue, taskKey: foundTaskKey };
 }
 
 export async function fetchTask({ queue = "", taskKey = "", orderingKey, partition, taskId }) {
@@ -28,6 +41,6 @@ async function findOnlyTask(queue, taskKey) {
   return tasks[0];
 }
 
-function isFinished({ state }) {
+export function isFinished({ state }) {
   return state === "completed" || state === "cancelled";
 }

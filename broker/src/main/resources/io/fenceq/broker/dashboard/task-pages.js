@@ -1,7 +1,7 @@
 // The pages of an ordering key and of a task.
 
 import { createPauseButton, createTaskButtons } from "./actions.js";
-import { DATE_RESOLUTION_MILLIS, fetchResource, getBrokerTime } from "./api.js";
+import { DATE_RESOLUTION_MILLIS, fetchResource, getBrokerTime, replaceErrors } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -19,13 +19,18 @@ import {
   getEmptyPageText,
   getPageToken,
 } from "./dom.js";
+import { coversQueue, formatScope } from "./scope.js";
 import { findLastError } from "./task-errors.js";
 import { fetchTask, getTaskParameters } from "./task-lookup.js";
 
 const PAGE_SIZE = 25;
 const DAY_MILLIS = 86_400_000;
+const MAX_HISTORY_EVENTS = 16;
 
-export const QUEUE_COLUMN = { title: "Queue", render: ({ queue }) => createLink("queue", { queue }, queue) };
+export const QUEUE_COLUMN = {
+  title: "Queue",
+  render: ({ queue }) => (coversQueue(queue) ? createLink("queue", { queue }, queue) : createUserText(queue)),
+};
 const TASK_KEY_COLUMN = { title: "Task key", render: createTaskLink };
 const STATE_COLUMN = { title: "State", render: (task) => createBadge(task.state) };
 const AGE_COLUMN = {
@@ -34,23 +39,28 @@ const AGE_COLUMN = {
   render: (task) => (task.enqueuedAt ? formatAge(getBrokerTime() - task.enqueuedAt) : ""),
 };
 
-export const TASK_COLUMNS = [
-  TASK_KEY_COLUMN,
-  { title: "Ordering key", render: createKeyLink },
-  STATE_COLUMN,
-  { title: "Last error", render: (task) => createElement("span.excerpt", createUserText(findLastError(task))) },
-  { title: "Attempts", isNumeric: true, render: (task) => task.attempt },
-  AGE_COLUMN,
-];
+/** See `getTaskParameters` for `foundTaskKey`. */
+export function createTaskColumns(foundTaskKey) {
+  return [
+    { title: "Task key", render: (task) => createTaskLink(task, foundTaskKey) },
+    { title: "Ordering key", isLabelled: true, render: (task) => createKeyLink(getTaskParameters(task, foundTaskKey)) },
+    STATE_COLUMN,
+    { title: "Last error", render: (task) => createElement("span.excerpt", createUserText(findLastError(task))) },
+    { title: "Attempts", isNumeric: true, render: (task) => task.attempt },
+    AGE_COLUMN,
+  ];
+}
 
 export async function renderKey(parameters) {
   const { queue = "", orderingKey = "" } = parameters;
   const pageToken = getPageToken(parameters.pages);
   const segments = ["queues", queue, "keys", orderingKey];
-  const [key, keyHistory] = await Promise.all([
-    fetchResource(segments, { pageToken, pageSize: PAGE_SIZE }),
-    renderKeyHistory(segments, parameters),
-  ]);
+  const [key, keyHistory] = await replaceErrors(
+    Promise.all([fetchResource(segments, { pageToken, pageSize: PAGE_SIZE }), renderKeyHistory(segments, parameters)]),
+    coversQueue(queue) ? ["PERMISSION_DENIED"] : [],
+    [],
+  );
+  if (key === undefined) return renderKeyOfSharedGroup(queue, orderingKey);
   const task = key.currentTask;
   const heading = createHeading(
     "Ordering key",
@@ -116,6 +126,29 @@ export async function renderKey(parameters) {
   ];
 }
 
+/** The broker describes a key only to a token that covers every queue of its ordering group. */
+async function renderKeyOfSharedGroup(queue, orderingKey) {
+  const { orderingGroup } = await fetchResource(["queues", queue]);
+  const createStateLink = (state) => createLink("queue", { queue, state }, state);
+  return [
+    createHeading("Ordering key", createUserText(orderingKey)),
+    createElement(
+      "section.card.warning",
+      createElement(
+        "p",
+        `${formatScope()}. Ordering group ${orderingGroup} also has queues beyond that scope, `,
+        "so this key's order and history need a token for all of the group's queues.",
+      ),
+      createElement(
+        "p",
+        "To find one of its tasks, search for the task key, or list the ",
+        [createStateLink("blocked"), ", ", createStateLink("delayed"), " or ", createStateLink("waiting")],
+        [" tasks of ", QUEUE_COLUMN.render({ queue }), "."],
+      ),
+    ),
+  ];
+}
+
 /** Lists the key's finished and dead-lettered tasks, newest first; all of them, or those of one day in UTC. */
 async function renderKeyHistory(segments, parameters) {
   const { orderingKey, day = "", historyPages } = parameters;
@@ -173,6 +206,12 @@ export async function renderTask(parameters) {
   });
   return [
     createHeading("Task", [createUserText(task.taskKey), createBadge(task.state)], createTaskButtons(task)),
+    !coversQueue(task.queue) &&
+      createElement(
+        "section.card.warning",
+        `This task continues in queue ${task.queue}, beyond the token's scope. `,
+        "Repairs, the payload, and that step's workers and errors need a token for that queue.",
+      ),
     createElement("div.columns", createCard("Details", details), createHistory(task)),
   ];
 }
@@ -181,9 +220,10 @@ function formatAge(millis) {
   return millis < DATE_RESOLUTION_MILLIS ? `< ${formatDuration(DATE_RESOLUTION_MILLIS)}` : formatDuration(millis);
 }
 
-function createTaskLink(task) {
+function createTaskLink(task, foundTaskKey) {
   // The broker omits the names of a task in a queue that the token does not cover.
-  return task.taskKey ? createLink("task", getTaskParameters(task), createUserText(task.taskKey)) : "(hidden)";
+  if (!task.taskKey) return "(hidden)";
+  return createLink("task", getTaskParameters(task, foundTaskKey), createUserText(task.taskKey));
 }
 
 function createKeyLink({ queue, orderingKey }) {
@@ -225,5 +265,7 @@ function createHistory(task) {
         createElement("ol", events.map(createEvent)),
       ),
     ),
+    task.history.length >= MAX_HISTORY_EVENTS &&
+      createElement("p.muted.caption", `Only the latest ${MAX_HISTORY_EVENTS} events are kept; earlier ones are dropped.`),
   );
 }

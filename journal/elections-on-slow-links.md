@@ -15,7 +15,6 @@ A second connection for heartbeats would need a new handshake. Smaller entries w
 
 **Cost.** Three more private fields of the Raft library are used. Only timers change: no read or vote relies on them for safety.
 A leader whose own link is slow no longer loses its group at the first large entry; only the detection of slow machines moves it.
-Release 0.4.0 closes its connection at a keep-alive, so `StatusResponse.accepts_keep_alives` announces support, and replicas of 0.4.0 keep the fault.
 A link that delays even small messages by over 1 s still causes elections.
 
 **Test.** `SlowReplicationTest`. On real processes, the batch is confirmed after 4.5 s, without an election.

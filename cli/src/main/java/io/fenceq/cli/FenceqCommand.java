@@ -21,6 +21,7 @@ import io.fenceq.cli.security.CertificatesCommand;
 import io.fenceq.cli.security.TokenCommand;
 import io.fenceq.cli.store.StoreCommand;
 import io.fenceq.transport.Handshake;
+import io.fenceq.transport.HostResolver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -78,6 +79,7 @@ public final class FenceqCommand {
 
     /** Runs one of the product's subcommands or of {@code addedCommands}, and exits with its status. */
     public static void runCommand(List<Class<?>> addedCommands, String... arguments) {
+        HostResolver.limitJvmCache();
         if (isApiCommand(String.join(" ", arguments))) ClientPreloader.startLoading();
         int status = createCommandLine(addedCommands, arguments).execute(arguments);
         if (status == 0 && System.out.checkError()) {

@@ -218,6 +218,12 @@ public final class BrokerCore implements Role {
         }
 
         @Override
+        public boolean hasLinkFrom(long incarnation) {
+            // A broker's first gateway has its incarnation as ID, and the first owner runs on this thread.
+            return owners.get(0).owner.isGatewayConnected(incarnation);
+        }
+
+        @Override
         public boolean isAnyStalled() {
             return owners.stream().anyMatch(owner -> owner.isStalled(context.getNanos()));
         }

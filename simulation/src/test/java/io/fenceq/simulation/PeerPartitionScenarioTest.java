@@ -2,14 +2,17 @@ package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.simulation.cluster.SimulatedBroker;
+import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No broker reaches another, as after a firewall rule for the peer port. All of them reach the store. */
+/** Brokers do not reach each other, as after a firewall rule for the peer port. All of them reach the store. */
 class PeerPartitionScenarioTest {
     private static final int TASK_COUNT = 50;
 
@@ -36,6 +39,45 @@ class PeerPartitionScenarioTest {
 
         forEachLink(scenario, scenario.cluster.getNetwork()::unblock);
         scenario.runUntil(scenario.cluster::isSettled);
+    }
+
+    /** As when a name server gives some brokers the previous address of a restarted one. No worker is connected. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void newBrokerIsNotReadyAndTakesNoShardUntilEveryOtherReachesIt(int blockedCount) {
+        var scenario = new Scenario(2, 64);
+        List<SimulatedBroker> oldBrokers = scenario.cluster.getBrokers();
+        List<String> blockedNames = oldBrokers.stream()
+                .limit(blockedCount)
+                .map(broker -> broker.getNode().getName())
+                .toList();
+        blockedNames.forEach(name -> scenario.cluster.getNetwork().block(name, "new"));
+        scenario.cluster.startBroker("new");
+        var core = scenario.cluster.getBroker("new").getCore();
+
+        assertFalse(scenario.scheduler.runUntil(
+                () -> core.isReady()
+                        || core.getStatus().assignedShardCount() > 0
+                        || !oldBrokers.stream()
+                                .allMatch(broker -> broker.getCore().isReady()),
+                30 * SECOND));
+
+        blockedNames.forEach(name -> scenario.cluster.getNetwork().unblock(name, "new"));
+        scenario.runUntil(() -> core.isReady() && core.getStatus().ownedShardCount() > 0);
+    }
+
+    /** The only serving broker must not keep two others, which reach each other, from replacing it. */
+    @Test
+    void newBrokersReplaceOneThatReachesNoOther() {
+        var scenario = new Scenario(1, 64);
+        for (String name : List.of("new-0", "new-1")) {
+            scenario.cluster.getNetwork().block("broker-0", name);
+            scenario.cluster.startBroker(name);
+        }
+
+        scenario.runUntil(() -> scenario.cluster.getBroker("new-0").getCore().isReady()
+                && scenario.cluster.getBroker("new-1").getCore().isReady());
+        assertFalse(scenario.cluster.getBroker("broker-0").getCore().isReady());
     }
 
     private static void forEachLink(Scenario scenario, BiConsumer<String, String> action) {

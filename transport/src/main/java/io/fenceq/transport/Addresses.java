@@ -3,7 +3,6 @@ package io.fenceq.transport;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.concurrent.CompletableFuture;
 
 /** Node addresses, written {@code host:port} or {@code [IPv6]:port}. */
 public final class Addresses {
@@ -25,11 +24,6 @@ public final class Addresses {
             throw new UnknownHostException("cannot listen on " + listenAddress + ": unknown host");
         }
         return resolved.getAddress().isLoopbackAddress();
-    }
-
-    /** Like {@link #resolveAddress}, but on another thread. */
-    public static CompletableFuture<InetSocketAddress> resolveAddressAsync(HostAndPort address) {
-        return CompletableFuture.supplyAsync(() -> resolveAddress(address), Connection.RESOLVER);
     }
 
     /** Blocks for the name lookup. The result is unresolved if the host is unknown. */

@@ -13,14 +13,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,17 +34,10 @@ public final class Connection {
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
-    /** A broker that joins connects to every owner at once, which must not start a thread for each. */
-    private static final int RESOLVER_THREAD_COUNT = 8;
-
     /** Netty reports the unsent bytes only relative to these marks, and only above them. */
     private static final WriteBufferWaterMark WRITABLE_BYTES = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-
-    /** Name lookups block, so they stay off the event loops. Each connecting connection queues one. */
-    static final Executor RESOLVER =
-            Executors.newFixedThreadPool(RESOLVER_THREAD_COUNT, new DefaultThreadFactory("fenceq-resolver", true));
 
     private final EventLoop eventLoop;
     private final ConnectionListener listener;
@@ -66,21 +56,23 @@ public final class Connection {
     }
 
     /**
-     * Starts to connect to {@code address} (host:port) and returns at once, on any thread. Frames sent meanwhile are
-     * transmitted after the handshake. {@code eventLoop} comes from {@link EventLoops}.
+     * Starts to resolve and connect to {@code endpoint}, and returns at once, on any thread. Frames sent meanwhile are
+     * transmitted after the handshake, and so only to the expected node. {@code eventLoop} comes from {@link EventLoops}.
      */
     public static Connection connect(
             EventLoop eventLoop,
             TransportSecurity security,
-            String address,
+            Endpoint endpoint,
             Handshake local,
             ConnectionListener listener) {
-        HostAndPort parsedAddress = Addresses.parseAddress(address);
+        HostAndPort parsedAddress = Addresses.parseAddress(endpoint.address());
         Connection connection = new Connection(eventLoop, listener);
-        Addresses.resolveAddressAsync(parsedAddress)
+        HostResolver.SYSTEM
+                .resolveAddress(parsedAddress)
                 .thenAcceptAsync(
                         resolved -> connection.connectChannel(
-                                resolved, connection.new ClientHandshakeHandler(security, parsedAddress, local)),
+                                resolved,
+                                connection.new ClientHandshakeHandler(security, parsedAddress, endpoint, local)),
                         eventLoop);
         return connection;
     }
@@ -236,10 +228,12 @@ public final class Connection {
     }
 
     private final class ClientHandshakeHandler extends HandshakeHandler {
+        private final Endpoint endpoint;
         private final Handshake local;
 
-        ClientHandshakeHandler(TransportSecurity security, HostAndPort address, Handshake local) {
+        ClientHandshakeHandler(TransportSecurity security, HostAndPort address, Endpoint endpoint, Handshake local) {
             super(security, address);
+            this.endpoint = endpoint;
             this.local = local;
         }
 
@@ -249,6 +243,7 @@ public final class Connection {
                 throw new HandshakeException(
                         "the peer has clusterId " + peerHandshake.clusterId() + ", expected " + local.clusterId());
             }
+            endpoint.checkNodeName(peerHandshake.nodeName());
             if (!isClosed) open(openChannel, peerHandshake, identity);
         }
 

@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class ConnectionTest {
     private final BlockingQueue<String> clientEvents = new LinkedBlockingQueue<>();
     private final BlockingQueue<String> serverEvents = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> testEnded = new CompletableFuture<>();
+    private final AtomicInteger receivedFrameCount = new AtomicInteger();
     private TransportServer server;
 
     @BeforeEach
@@ -70,6 +72,15 @@ class ConnectionTest {
         assertEquals("close refused: not a broker", clientEvents.take());
         connect(Purpose.STORE_CLIENT, Handshake.UNKNOWN_CLUSTER_ID);
         assertEquals("open server", clientEvents.take());
+    }
+
+    @Test
+    void sendsNoFrameToAnotherNodeAtTheAddress() throws Exception {
+        connect(Purpose.RAFT, CLUSTER_ID, "other").send(Frames.allocateFrame(1).writeByte(1));
+
+        assertEquals("close the address belongs to node server, not other", clientEvents.take());
+        assertEquals("close onAssignedLoop=true", serverEvents.take());
+        assertEquals(0, receivedFrameCount.get());
     }
 
     @Test
@@ -130,11 +141,15 @@ class ConnectionTest {
     }
 
     private Connection connect(Purpose purpose, long clusterId) {
+        return connect(purpose, clusterId, "server");
+    }
+
+    private Connection connect(Purpose purpose, long clusterId, String serverName) {
         Handshake handshake = new Handshake(purpose, 0, clusterId, "client");
         return Connection.connect(
                 clientLoop,
                 TransportSecurity.PLAINTEXT,
-                "127.0.0.1:" + server.getPort(),
+                new Endpoint(serverName, "127.0.0.1:" + server.getPort()),
                 handshake,
                 new ConnectionListener() {
                     @Override
@@ -159,6 +174,7 @@ class ConnectionTest {
 
         @Override
         public void onFrame(Connection connection, ByteBuf frame) {
+            receivedFrameCount.incrementAndGet();
             isOnAssignedLoop &= echoLoop.inEventLoop();
             connection.send(Frames.allocateFrame(frame.readableBytes()).writeBytes(frame));
         }

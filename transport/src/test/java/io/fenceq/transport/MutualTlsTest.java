@@ -189,7 +189,11 @@ class MutualTlsTest {
     private String call(TransportSecurity security) throws Exception {
         CompletableFuture<String> outcome = new CompletableFuture<>();
         Connection connection = Connection.connect(
-                otherLoop, security, "127.0.0.1:" + server.getPort(), HANDSHAKE, new ConnectionListener() {
+                otherLoop,
+                security,
+                new Endpoint("server", "127.0.0.1:" + server.getPort()),
+                HANDSHAKE,
+                new ConnectionListener() {
                     @Override
                     public void onFrame(Connection source, ByteBuf frame) {
                         outcome.complete(source.getPeerIdentity() + " received " + Frames.readString(frame));

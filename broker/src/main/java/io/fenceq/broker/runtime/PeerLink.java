@@ -13,6 +13,7 @@ import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.Member;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.TransportSecurity;
@@ -52,7 +53,8 @@ public final class PeerLink<I, O extends MessageLite> implements Link<O>, Connec
             LinkListener<OwnerFrame> listener) {
         PeerLink<OwnerFrame, GatewayFrame> link = new PeerLink<>(roleLoop, OwnerFrame.parser(), null);
         link.listener = listener;
-        link.connection = Connection.connect(roleLoop.getEventLoop(), security, owner.peerAddress(), local, link);
+        link.connection = Connection.connect(
+                roleLoop.getEventLoop(), security, new Endpoint(owner.name(), owner.peerAddress()), local, link);
         return link;
     }
 

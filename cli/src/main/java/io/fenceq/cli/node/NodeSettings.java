@@ -36,6 +36,13 @@ import picocli.CommandLine.ParameterException;
 public final class NodeSettings implements IParameterPreprocessor {
     static final String CONFIG_OPTION = "--config";
 
+    /**
+     * Matches NAME=VALUE of the variables that Kubernetes sets in a pod for each Service of its namespace, such as
+     * fenceq-broker or fenceq-store-headless. A mistaken setting such as FENCEQ_BROKER_PORT=7400 does not match.
+     */
+    private static final Pattern KUBERNETES_SERVICE_VARIABLE = Pattern.compile(
+            "\\w+_(SERVICE_(HOST|PORT(_\\w+)?)=|PORT_\\d+_(TCP|UDP|SCTP)(_(PROTO|PORT|ADDR))?=|PORT=(tcp|udp|sctp)://).*");
+
     @Override
     @SuppressWarnings("JdkObsolete") // Picocli's interface uses Stack.
     public boolean preprocess(Stack<String> remaining, CommandSpec command, ArgSpec unused, Map<String, Object> info) {
@@ -86,13 +93,17 @@ public final class NodeSettings implements IParameterPreprocessor {
         String prefix = "FENCEQ_" + command.name().toUpperCase(Locale.ROOT) + "_";
         Map<String, String> valueByOption = new TreeMap<>();
         environment.forEach((variable, value) -> {
-            if (!variable.startsWith(prefix)) return;
+            if (!variable.startsWith(prefix) || isKubernetesServiceVariable(variable, value)) return;
             String key =
                     variable.substring(prefix.length()).toLowerCase(Locale.ROOT).replace('_', '-');
             checkArgument(getKeys(command).contains(key), "unknown environment variable %s", variable);
             if (!value.isBlank()) valueByOption.put("--" + key, value.strip());
         });
         return valueByOption;
+    }
+
+    private static boolean isKubernetesServiceVariable(String variable, String value) {
+        return KUBERNETES_SERVICE_VARIABLE.matcher(variable + "=" + value).matches();
     }
 
     private static Map<String, String> readFile(CommandSpec command, Path path) throws IOException {

@@ -52,6 +52,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
         StoreAdmin admin = tls.createStoreAdmin();
 
         ClusterDescription cluster = describeReplicaSet(admin);
+        admin = admin.withExpectedNodes(cluster.replicas());
         boolean isRecoveryNeeded = hasOutdatedCopies;
         for (String address : addresses) {
             List<String> findings =

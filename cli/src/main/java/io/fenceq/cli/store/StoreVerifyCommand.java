@@ -3,6 +3,7 @@ package io.fenceq.cli.store;
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.transport.Handshake;
 import java.io.IOException;
@@ -49,9 +50,9 @@ final class StoreVerifyCommand implements Callable<Integer> {
         }
         List<String> replicaNames = status.replicaNames();
         // Only a leader compares checksums, and it need not be among the given addresses.
-        List<String> allAddresses = Stream.concat(
-                        addresses.stream(),
-                        admin.describeCluster(addresses.get(0), STATUS_TIMEOUT).replicaAddresses().stream())
+        ClusterDescription cluster = admin.describeCluster(addresses.get(0), STATUS_TIMEOUT);
+        admin = admin.withExpectedNodes(cluster.replicas());
+        List<String> allAddresses = Stream.concat(addresses.stream(), cluster.replicaAddresses().stream())
                 .distinct()
                 .toList();
         for (int group = 0; group < status.groups().size(); group++) {

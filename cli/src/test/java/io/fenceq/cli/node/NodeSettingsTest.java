@@ -59,6 +59,26 @@ class NodeSettingsTest {
     }
 
     @Test
+    void ignoresOnlyTheVariablesOfKubernetesServices() throws IOException {
+        Map<String, String> environment = Map.of(
+                "FENCEQ_STORE_SERVICE_HOST", "127.0.0.1",
+                "FENCEQ_STORE_SERVICE_PORT", "7500",
+                "FENCEQ_STORE_SERVICE_PORT_HTTP_METRICS", "7501",
+                "FENCEQ_STORE_PORT", "tcp://127.0.0.1:7500",
+                "FENCEQ_STORE_PORT_7500_TCP", "tcp://127.0.0.1:7500",
+                "FENCEQ_STORE_PORT_7500_TCP_PORT", "7500",
+                "FENCEQ_STORE_0_PORT_7500_UDP_ADDR", "127.0.0.1",
+                "FENCEQ_STORE_NODES_PORT", "tcp://[::1]:7500",
+                "FENCEQ_STORE_SHARDS", "16");
+        assertEquals(
+                List.of("--shards=16"), NodeSettings.collectArguments(getCommand("store"), List.of(), environment));
+        assertThrows(
+                IllegalArgumentException.class,
+                () -> NodeSettings.collectArguments(
+                        getCommand("store"), List.of(), Map.of("FENCEQ_STORE_PORT", "7500")));
+    }
+
+    @Test
     void namesUnknownVariable() {
         var failure = assertThrows(
                 IllegalArgumentException.class,

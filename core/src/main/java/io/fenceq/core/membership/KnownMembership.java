@@ -67,6 +67,11 @@ public final class KnownMembership {
         return snapshot.placement().listOwnerThreads(member);
     }
 
+    /** Returns the owners that wait for a link from this broker before theirs takes shards. */
+    public List<OwnerThread> getStandbyOwners() {
+        return snapshot.placement().standbyOwners;
+    }
+
     public Set<OwnerThread> getLinkTargets() {
         return snapshot.linkTargets();
     }

@@ -38,6 +38,9 @@ public final class Membership {
 
         /** Returns the share of a core that the busiest owner has recently used. */
         double getUtilization();
+
+        /** Returns whether the first gateway of the broker with {@code incarnation} has a link to the first owner. */
+        boolean hasLinkFrom(long incarnation);
     }
 
     private final Context context;
@@ -71,6 +74,7 @@ public final class Membership {
         this.store = store;
         state = PlacementState.newBuilder()
                 .setOwnerThreadCount(owners.getCount())
+                .setIsInStandby(true)
                 .build();
         this.self = Peer.encode(self, true, state);
         participation = new Participation(context, this);
@@ -132,6 +136,19 @@ public final class Membership {
                 && published != null
                 && !published.isDraining()
                 && Peer.decode(published).state().getWithheldStepCount() == 0;
+    }
+
+    /**
+     * Returns whether a serving broker has neither connected to this one nor reported that it cannot. After such a
+     * report, {@link BrokenLinks} excludes one of the two as soon as this one asks for shards.
+     */
+    boolean hasUnconnectedPeer() {
+        return placement.peers.stream()
+                .anyMatch(peer -> peer.getIncarnation() != self.incarnation()
+                        && !peer.member().isDraining()
+                        && !placement.isExcluded(peer.getIncarnation())
+                        && !owners.hasLinkFrom(peer.getIncarnation())
+                        && !peer.state().getUnreachableIncarnationsList().contains(self.incarnation()));
     }
 
     public void startDraining() {
@@ -211,6 +228,7 @@ public final class Membership {
                 isDraining,
                 state.toBuilder()
                         .setWithheldStepCount(isDraining ? 0 : stepCount)
+                        .setIsInStandby(isDraining && !participation.isStopping())
                         .build());
     }
 

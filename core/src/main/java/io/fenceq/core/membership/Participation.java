@@ -15,6 +15,8 @@ final class Participation {
     private static final long STANDBY_QUIET_TIME_NANOS = 200 * MILLISECOND;
     private static final long MAX_STANDBY_TIME_NANOS = 5_000 * MILLISECOND;
 
+    private static final long PEER_CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
+
     /** Longer than at a stop, because the new broker's compiler has to keep up with its load. */
     private static final long JOIN_STEP_INTERVAL_NANOS = 300 * MILLISECOND;
 
@@ -89,7 +91,16 @@ final class Participation {
         takeStep();
     }
 
+    /** Others would route requests to this broker, so it takes no shard while one of them may not reach it. */
+    private boolean isAwaitingPeers() {
+        return phase == Phase.STANDBY && membership.hasUnconnectedPeer();
+    }
+
     private void takeStep() {
+        if (isAwaitingPeers()) {
+            stepTimer.scheduleWithin(PEER_CHECK_INTERVAL_NANOS);
+            return;
+        }
         int stepCount = computeStepsPerInterval();
         if (phase == Phase.STOPPING) {
             // The published loads are up to a second old.

@@ -34,6 +34,9 @@ public final class Placement {
     /** The members that may have shards, sorted by name. */
     final List<Peer> candidates;
 
+    /** The first owner of each member in standby. */
+    final List<OwnerThread> standbyOwners;
+
     private final StoreLayout layout;
     private final Set<Long> excludedIncarnations;
     private final Set<Long> drainedIncarnations;
@@ -54,6 +57,10 @@ public final class Placement {
                         transfer.getShard(), transfer, (a, b) -> b.getViewVersion() > a.getViewVersion() ? b : a);
             }
         }
+        standbyOwners = peers.stream()
+                .filter(peer -> peer.state().getIsInStandby())
+                .map(peer -> new OwnerThread(peer.member(), 0))
+                .toList();
         List<Peer> active = filterUnlessEmpty(peers, peer -> !peer.member().isDraining());
         Set<Long> excluded = BrokenLinks.selectExcludedPeers(active);
         excludedIncarnations = excluded;

@@ -152,6 +152,10 @@ public final class Owner {
         host.onGatewayConnected();
     }
 
+    public boolean isGatewayConnected(long gatewayId) {
+        return connectionsByGatewayId.containsKey(gatewayId);
+    }
+
     void removeConnection(long gatewayId) {
         connectionsByGatewayId.remove(gatewayId);
         if (localConnectionsByGatewayId.remove(gatewayId) != null) updateUnreachablePeers();

@@ -47,6 +47,11 @@ class MembershipTest implements Clock {
                 BrokerLocation.UNKNOWN,
                 new Membership.LocalOwners() {
                     @Override
+                    public boolean hasLinkFrom(long incarnation) {
+                        return true;
+                    }
+
+                    @Override
                     public double getUtilization() {
                         return 0;
                     }

@@ -19,6 +19,7 @@ import io.fenceq.store.raft.server.StoreServer;
 import io.fenceq.store.raft.state.GroupStateMachine;
 import io.fenceq.store.raft.state.SnapshotExports;
 import io.fenceq.store.raft.state.StorageResources;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.HandshakeException;
 import io.fenceq.transport.TransportSecurity;
@@ -283,8 +284,8 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public List<String> getReplicaAddresses() {
-            return consensus.getMemberAddresses();
+        public List<Endpoint> getReplicas() {
+            return consensus.getMemberEndpoints();
         }
 
         @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
@@ -144,7 +145,7 @@ public final class HealthMonitor implements AutoCloseable {
                     absentName -> Connection.connect(
                             eventLoop,
                             security,
-                            requireNonNull(addressesByPeerName.get(peerName)),
+                            new Endpoint(peerName, requireNonNull(addressesByPeerName.get(peerName))),
                             new Handshake(Purpose.HEALTH_PROBE, 0, clusterId, name),
                             this));
             connection.send(Frames.allocateFrame(0));

@@ -256,10 +256,20 @@ public final class Router {
             if (!membership.isMember(link.incarnation) && link.incarnation != membership.getIncarnation()) link.close();
         }
         retrySubrequests(Long.MAX_VALUE);
+        connectToStandbyBrokers();
+    }
+
+    /** A joining broker waits for a link from the first gateway of each other broker. */
+    private void connectToStandbyBrokers() {
+        if (gatewayIndex > 0) return;
+        for (OwnerThread owner : membership.getStandbyOwners()) {
+            if (owner.member().incarnation() != membership.getIncarnation()) openLink(owner);
+        }
     }
 
     private void checkLinks() {
         for (OwnerLink link : List.copyOf(getLinks())) link.checkDeadlines();
+        connectToStandbyBrokers();
         failures.checkPeers();
         pauses.recordCheck();
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);

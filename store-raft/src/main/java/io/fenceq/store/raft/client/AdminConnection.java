@@ -6,6 +6,7 @@ import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
@@ -52,7 +53,7 @@ final class AdminConnection implements ConnectionListener {
 
     private final EventLoop eventLoop;
     private final TransportSecurity security;
-    private final String address;
+    private final Endpoint endpoint;
     private final Handshake handshake;
     private final Map<Long, Call<?>> callsByRequestId = new HashMap<>();
     private @Nullable Connection connection;
@@ -60,19 +61,19 @@ final class AdminConnection implements ConnectionListener {
 
     /** The handshake fails if the node is not of {@code clusterId}. {@link Handshake#UNKNOWN_CLUSTER_ID} matches any node. */
     AdminConnection(
-            EventLoop eventLoop, TransportSecurity security, String address, long clusterId, String clientName) {
-        Addresses.parseAddress(address);
+            EventLoop eventLoop, TransportSecurity security, Endpoint endpoint, long clusterId, String clientName) {
+        Addresses.parseAddress(endpoint.address());
         this.eventLoop = eventLoop;
         this.security = security;
-        this.address = address;
+        this.endpoint = endpoint;
         this.handshake = new Handshake(Purpose.STORE_CLIENT, 0, clusterId, clientName);
     }
 
     /** Sends one request to a node of any cluster, on a connection of its own. */
     static <T> CompletableFuture<T> sendSingleRequest(
-            EventLoop eventLoop, TransportSecurity security, String address, String clientName, Request<T> request) {
+            EventLoop eventLoop, TransportSecurity security, Endpoint endpoint, String clientName, Request<T> request) {
         AdminConnection node =
-                new AdminConnection(eventLoop, security, address, Handshake.UNKNOWN_CLUSTER_ID, clientName);
+                new AdminConnection(eventLoop, security, endpoint, Handshake.UNKNOWN_CLUSTER_ID, clientName);
         return node.sendRequest(request).whenComplete((value, failure) -> node.disconnect("closed locally"));
     }
 
@@ -84,7 +85,7 @@ final class AdminConnection implements ConnectionListener {
     }
 
     private void startCall(Call<?> call) {
-        if (connection == null) connection = Connection.connect(eventLoop, security, address, handshake, this);
+        if (connection == null) connection = Connection.connect(eventLoop, security, endpoint, handshake, this);
         long requestId = ++lastRequestId;
         callsByRequestId.put(requestId, call);
         ByteBuf frame = Messages.startFrame(call.request().type(), requestId);
@@ -127,6 +128,6 @@ final class AdminConnection implements ConnectionListener {
     }
 
     private String describeFailure(String reason) {
-        return "store node " + address + ": " + reason;
+        return "store node " + endpoint.address() + ": " + reason;
     }
 }

@@ -8,6 +8,8 @@ import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.Endpoint;
+import io.fenceq.transport.HostResolver;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -107,17 +109,17 @@ record ClusterDiscovery(
 
     private static CompletableFuture<Map<String, InetSocketAddress>> resolveAddresses(Set<String> addresses) {
         Map<String, CompletableFuture<InetSocketAddress>> lookups =
-                Maps.toMap(addresses, address -> Addresses.resolveAddressAsync(Addresses.parseAddress(address)));
+                Maps.toMap(addresses, address -> HostResolver.SYSTEM.resolveAddress(Addresses.parseAddress(address)));
         return CompletableFuture.allOf(lookups.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> Maps.transformValues(lookups, CompletableFuture::join));
     }
 
-    /** Yields no address after a failure. Releases up to 0.4.0 reject the request. */
+    /** Yields no address after a failure. */
     private CompletableFuture<List<String>> listKnownAddresses(String address) {
         return AdminConnection.sendSingleRequest(
                         eventLoop,
                         security,
-                        address,
+                        Endpoint.ofAnyNode(address),
                         clientName,
                         AdminConnection.Request.withoutBody(Messages.LIST_KNOWN_ADDRESSES, Lists::readStrings))
                 .exceptionally(failure -> List.of());
@@ -144,7 +146,7 @@ record ClusterDiscovery(
         return AdminConnection.sendSingleRequest(
                         eventLoop,
                         security,
-                        address,
+                        Endpoint.ofAnyNode(address),
                         clientName,
                         AdminConnection.Request.withoutBody(Messages.DESCRIBE_CLUSTER, ClusterDescription::decode))
                 .handle((description, failure) -> new SeedResponse(address, description, failure));
@@ -185,10 +187,10 @@ record ClusterDiscovery(
 
     /** A node that was removed, or that lags, reports outdated replicas. */
     private static ClusterDescription mergeReplicas(ClusterDescription first, ClusterDescription second) {
-        List<String> addresses = Stream.concat(first.replicaAddresses().stream(), second.replicaAddresses().stream())
+        List<Endpoint> replicas = Stream.concat(first.replicas().stream(), second.replicas().stream())
                 .distinct()
                 .toList();
-        return new ClusterDescription(first.layout(), addresses, first.replicaSet());
+        return new ClusterDescription(first.layout(), replicas, first.replicaSet());
     }
 
     /** Returns null if both descriptions can be of one store. */

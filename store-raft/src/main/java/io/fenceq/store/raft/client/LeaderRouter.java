@@ -2,16 +2,18 @@ package io.fenceq.store.raft.client;
 
 import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,12 @@ final class LeaderRouter {
     /** A group without a leader for longer than a normal election is logged. */
     private static final long OUTAGE_LOG_DELAY_MILLIS = 2_000;
 
+    /** Exceeds a normal election, which therefore opens no further connection. */
+    private static final long SEED_CONNECT_DELAY_MILLIS = 1_000;
+
+    /** A seed is connected anew in each cycle, because its name may meanwhile lead to a node with a later list. */
+    private static final long SEED_CYCLE_MILLIS = 5_000;
+
     /** All nodes are asked at once, so that their applied indexes are comparable. */
     private static final long STATUS_INTERVAL_TICKS = 2_000 / NodeConnection.TICK_MILLIS;
 
@@ -31,17 +39,29 @@ final class LeaderRouter {
 
     private record Leader(NodeConnection node, long term) {}
 
-    private final Map<String, NodeConnection> nodeByAddress = new HashMap<>();
-    private final RelayedConnections relays = new RelayedConnections(nodeByAddress);
-    private final Function<String, NodeConnection> nodeFactory;
+    private final Map<Endpoint, NodeConnection> nodeByEndpoint = new HashMap<>();
+    private final RelayedConnections relays = new RelayedConnections(nodeByEndpoint);
+    private final Function<Endpoint, NodeConnection> nodeFactory;
+
+    /**
+     * The addresses that the user gave, which can still lead to the store after all known replicas have moved. They are
+     * connected only during an outage, and only supply their lists of replicas.
+     */
+    private final List<NodeConnection> seeds;
+
     private final @Nullable Leader[] leaderByGroup;
     private long outageMillis;
     private long tickCount;
 
-    LeaderRouter(int groupCount, List<String> addresses, Function<String, NodeConnection> nodeFactory) {
+    LeaderRouter(
+            int groupCount,
+            List<Endpoint> replicas,
+            List<String> seedAddresses,
+            Function<Endpoint, NodeConnection> nodeFactory) {
         this.nodeFactory = nodeFactory;
         leaderByGroup = new Leader[groupCount];
-        addresses.forEach(this::addNode);
+        replicas.forEach(this::addNode);
+        seeds = seedAddresses.stream().map(Endpoint::ofAnyNode).map(nodeFactory).toList();
     }
 
     @Nullable
@@ -52,7 +72,7 @@ final class LeaderRouter {
 
     /** Sends {@code frame} to every node that has answered on its current connection, and releases it. */
     void broadcastFrame(ByteBuf frame) {
-        for (NodeConnection direct : nodeByAddress.values()) {
+        for (NodeConnection direct : nodeByEndpoint.values()) {
             NodeConnection node = relays.selectConnection(direct);
             if (node.hasState()) node.send(frame.retainedDuplicate());
         }
@@ -64,13 +84,13 @@ final class LeaderRouter {
         NodeConnection leader = getLeader(group);
         if (leader != null && leader.isSpaceLow()) return true;
         int lowSpaceCount = 0;
-        for (NodeConnection node : nodeByAddress.values()) lowSpaceCount += node.isSpaceLow() ? 1 : 0;
-        return 2 * lowSpaceCount > nodeByAddress.size();
+        for (NodeConnection node : nodeByEndpoint.values()) lowSpaceCount += node.isSpaceLow() ? 1 : 0;
+        return 2 * lowSpaceCount > nodeByEndpoint.size();
     }
 
     long getMaxWallMillis() {
         long maxWallMillis = 0;
-        for (NodeConnection direct : nodeByAddress.values())
+        for (NodeConnection direct : nodeByEndpoint.values())
             maxWallMillis =
                     Math.max(maxWallMillis, relays.selectConnection(direct).getWallMillis());
         return maxWallMillis;
@@ -89,16 +109,18 @@ final class LeaderRouter {
     void tick() {
         boolean hasEveryLeader = !Arrays.asList(leaderByGroup).contains(null);
         updateNodes(hasEveryLeader);
-        nodeByAddress.values().forEach(NodeConnection::tick);
+        nodeByEndpoint.values().forEach(NodeConnection::tick);
+        boolean needsSeeds = outageMillis % SEED_CYCLE_MILLIS >= SEED_CONNECT_DELAY_MILLIS;
+        seeds.forEach(needsSeeds ? NodeConnection::tick : NodeConnection::close);
         relays.tick(outageMillis, this::isLeaderOfAnyGroup);
-        if (++tickCount % STATUS_INTERVAL_TICKS == 0) nodeByAddress.values().forEach(NodeConnection::requestStatus);
+        if (++tickCount % STATUS_INTERVAL_TICKS == 0) nodeByEndpoint.values().forEach(NodeConnection::requestStatus);
         logOutage(hasEveryLeader);
     }
 
     /** A node on this host is nearer than the others of its zone. */
     List<Integer> listNearGroups(String zone) {
-        boolean hasLocalNode = nodeByAddress.values().stream().anyMatch(NodeConnection::isLocal);
-        return nodeByAddress.values().stream()
+        boolean hasLocalNode = nodeByEndpoint.values().stream().anyMatch(NodeConnection::isLocal);
+        return nodeByEndpoint.values().stream()
                 .filter(node -> hasLocalNode ? node.isLocal() : node.isInZone(zone))
                 .flatMap(node -> node.getPreferredGroups().stream())
                 .distinct()
@@ -109,38 +131,41 @@ final class LeaderRouter {
     /** If the host has a further node of this replica set, the leadership need not have left it. */
     String getLocalSlowReason() {
         List<NodeConnection> localNodes =
-                nodeByAddress.values().stream().filter(NodeConnection::isLocal).toList();
+                nodeByEndpoint.values().stream().filter(NodeConnection::isLocal).toList();
         return localNodes.size() == 1 ? localNodes.get(0).getSlowReason() : "";
     }
 
     List<ReplicaStatus> getReplicaStatuses() {
-        long highestIndex = nodeByAddress.values().stream()
+        long highestIndex = nodeByEndpoint.values().stream()
                 .mapToLong(NodeConnection::getAppliedIndex)
                 .max()
                 .orElse(0);
-        return nodeByAddress.values().stream()
+        return nodeByEndpoint.values().stream()
                 .map(node -> node.getReplicaStatus(highestIndex))
                 .toList();
     }
 
     void close() {
-        nodeByAddress.values().forEach(NodeConnection::close);
+        nodeByEndpoint.values().forEach(NodeConnection::close);
+        seeds.forEach(NodeConnection::close);
         relays.getConnections().forEach(NodeConnection::close);
         Arrays.fill(leaderByGroup, null);
     }
 
-    /** Follows added and moved replicas. Without a leader, the only reachable node may have an outdated list. */
-    private void updateNodes(boolean canRemoveNodes) {
-        Set<String> listedAddresses = new HashSet<>();
-        nodeByAddress
-                .values()
-                .forEach(node ->
-                        listedAddresses.addAll(relays.selectConnection(node).getReplicaAddresses()));
-        listedAddresses.forEach(this::addNode);
-        if (!canRemoveNodes) return;
-        nodeByAddress.entrySet().removeIf(entry -> {
-            NodeConnection node = entry.getValue();
-            if (listedAddresses.contains(entry.getKey()) || isLeaderOfAnyGroup(relays.selectConnection(node)))
+    /**
+     * Follows added, moved and removed replicas. The leaders' lists are current. While a group lacks a leader, no list is
+     * known to be, so every list counts and no node is removed.
+     */
+    private void updateNodes(boolean hasEveryLeader) {
+        Stream<NodeConnection> sources = hasEveryLeader
+                ? Arrays.stream(leaderByGroup).filter(Objects::nonNull).map(Leader::node)
+                : Stream.concat(nodeByEndpoint.values().stream().map(relays::selectConnection), seeds.stream());
+        Set<Endpoint> replicas =
+                sources.flatMap(node -> node.getReplicas().stream()).collect(Collectors.toSet());
+        replicas.forEach(this::addNode);
+        if (!hasEveryLeader) return;
+        nodeByEndpoint.values().removeIf(node -> {
+            if (replicas.contains(node.getEndpoint()) || isLeaderOfAnyGroup(relays.selectConnection(node)))
                 return false;
             node.close();
             return true;
@@ -152,13 +177,13 @@ final class LeaderRouter {
                 .anyMatch(leader -> leader != null && leader.node().equals(node));
     }
 
-    private void addNode(String address) {
-        nodeByAddress.computeIfAbsent(address, nodeFactory);
+    private void addNode(Endpoint replica) {
+        nodeByEndpoint.computeIfAbsent(replica, nodeFactory);
     }
 
     private @Nullable Leader findLeader(int group) {
         Leader leader = null;
-        for (NodeConnection direct : nodeByAddress.values()) {
+        for (NodeConnection direct : nodeByEndpoint.values()) {
             NodeConnection node = relays.selectConnection(direct);
             long term = node.getLeaderTerm(group);
             if (term > (leader == null ? NodeState.NOT_LEADER : leader.term())) leader = new Leader(node, term);
@@ -176,7 +201,7 @@ final class LeaderRouter {
         if (outageMillis == OUTAGE_LOG_DELAY_MILLIS) {
             LOG.warn(
                     "Waiting for a store leader: {}",
-                    nodeByAddress.values().stream()
+                    nodeByEndpoint.values().stream()
                             .map(NodeConnection::describeCondition)
                             .toList());
         }

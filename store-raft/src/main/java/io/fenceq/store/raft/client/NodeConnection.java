@@ -9,6 +9,7 @@ import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.TransportSecurity;
@@ -47,12 +48,12 @@ final class NodeConnection implements ConnectionListener {
 
     private final EventLoop eventLoop;
     private final TransportSecurity security;
-    private final String address;
+    private final Endpoint endpoint;
     private final Handshake handshake;
     private final Listener listener;
 
     /** Supplies the nodes that can relay this connection; null if it is direct. */
-    private @Nullable Supplier<List<String>> relayAddresses;
+    private @Nullable Supplier<List<Endpoint>> relaySupplier;
 
     private int relayAttemptCount;
     private boolean isRelayPending;
@@ -60,7 +61,6 @@ final class NodeConnection implements ConnectionListener {
     private @Nullable NodeState state;
     private @Nullable NodeStatus status;
     private @Nullable ClockSample clock;
-    private String nodeName = "";
     private boolean isLocal;
     private String condition = "connecting";
     private long idleMillis = RECONNECT_DELAY_MILLIS;
@@ -68,23 +68,27 @@ final class NodeConnection implements ConnectionListener {
     private int frameTickCount;
 
     NodeConnection(
-            EventLoop eventLoop, TransportSecurity security, String address, Handshake handshake, Listener listener) {
+            EventLoop eventLoop,
+            TransportSecurity security,
+            Endpoint endpoint,
+            Handshake handshake,
+            Listener listener) {
         this.eventLoop = eventLoop;
         this.security = security;
-        this.address = address;
+        this.endpoint = endpoint;
         this.handshake = handshake;
         this.listener = listener;
     }
 
-    /** Returns another connection to this node, which tries each of {@code addresses} in turn as its relay. */
-    NodeConnection createRelayedConnection(Supplier<List<String>> addresses) {
-        var relayed = new NodeConnection(eventLoop, security, address, handshake, listener);
-        relayed.relayAddresses = addresses;
+    /** Returns another connection to this node, which tries each of {@code relays} in turn as its relay. */
+    NodeConnection createRelayedConnection(Supplier<List<Endpoint>> relays) {
+        var relayed = new NodeConnection(eventLoop, security, endpoint, handshake, listener);
+        relayed.relaySupplier = relays;
         return relayed;
     }
 
-    String getAddress() {
-        return address;
+    Endpoint getEndpoint() {
+        return endpoint;
     }
 
     long getLeaderTerm(int group) {
@@ -121,8 +125,8 @@ final class NodeConnection implements ConnectionListener {
     }
 
     /** Returns the replicas that this node knows of, or none while it is disconnected. */
-    List<String> getReplicaAddresses() {
-        return state == null ? List.of() : state.replicaAddresses();
+    List<Endpoint> getReplicas() {
+        return state == null ? List.of() : state.replicas();
     }
 
     /** Returns 0 unless the node has reported its wall clock on the current connection. */
@@ -143,7 +147,8 @@ final class NodeConnection implements ConnectionListener {
     /** Returns the answer to the last {@link #requestStatus} on the current connection. */
     ReplicaStatus getReplicaStatus(long highestAppliedIndex) {
         if (status == null)
-            return new ReplicaStatus(nodeName, address, ReplicaStatus.Role.UNREACHABLE, 0, 0, 0, 0, 0, 0, "");
+            return new ReplicaStatus(
+                    endpoint.name(), endpoint.address(), ReplicaStatus.Role.UNREACHABLE, 0, 0, 0, 0, 0, 0, "");
         List<GroupStatus> groups = status.groups();
         ReplicaStatus.Role role = ReplicaStatus.Role.FOLLOWER;
         if (groups.stream().anyMatch(GroupStatus::isLeader)) role = ReplicaStatus.Role.LEADER;
@@ -153,8 +158,8 @@ final class NodeConnection implements ConnectionListener {
         List<CatchUpStatus> copies = groups.stream().map(GroupStatus::catchUp).toList();
         if (copies.stream().allMatch(copy -> copy.isCaughtUp() || copy.checkpointBytes() == 0)) copies = List.of();
         return new ReplicaStatus(
-                nodeName,
-                address,
+                endpoint.name(),
+                endpoint.address(),
                 role,
                 getAppliedIndex(),
                 highestAppliedIndex - getAppliedIndex(),
@@ -166,7 +171,7 @@ final class NodeConnection implements ConnectionListener {
     }
 
     String describeCondition() {
-        return address + ": " + condition;
+        return endpoint.address() + ": " + condition;
     }
 
     /** Releases {@code frame}. Without a connection it is discarded, and a state change follows. */
@@ -184,8 +189,8 @@ final class NodeConnection implements ConnectionListener {
         if (connection == null) {
             if (idleMillis < RECONNECT_DELAY_MILLIS) return;
             idleMillis = 0;
-            if (relayAddresses == null) connection = Connection.connect(eventLoop, security, address, handshake, this);
-            else connectThroughRelay(relayAddresses.get());
+            if (relaySupplier == null) connection = Connection.connect(eventLoop, security, endpoint, handshake, this);
+            else connectThroughRelay(relaySupplier.get());
         } else if (idleMillis >= SILENCE_TIMEOUT_MILLIS) {
             disconnect("no reply within " + SILENCE_TIMEOUT_MILLIS + " ms");
         } else if (idleMillis % PING_INTERVAL_MILLIS == 0) {
@@ -234,8 +239,7 @@ final class NodeConnection implements ConnectionListener {
             listener.onStateChange();
         } else if (type == Messages.RESULT && requestId == STATUS_REQUEST_ID) {
             status = NodeStatus.decode(frame);
-            if (frame.isReadable(Long.BYTES)) clock = new ClockSample(frame.readLong(), System.nanoTime());
-            nodeName = status.nodeName();
+            clock = new ClockSample(frame.readLong(), System.nanoTime());
         } else {
             listener.onMessage(this, type, requestId, frame);
         }
@@ -246,12 +250,12 @@ final class NodeConnection implements ConnectionListener {
         if (closed.equals(connection)) disconnect(reason);
     }
 
-    private void connectThroughRelay(List<String> addresses) {
-        if (addresses.isEmpty()) return;
-        String relayAddress = addresses.get(Math.floorMod(relayAttemptCount++, addresses.size()));
-        connection = Connection.connect(eventLoop, security, relayAddress, handshake, this);
+    private void connectThroughRelay(List<Endpoint> relays) {
+        if (relays.isEmpty()) return;
+        Endpoint relay = relays.get(Math.floorMod(relayAttemptCount++, relays.size()));
+        connection = Connection.connect(eventLoop, security, relay, handshake, this);
         isRelayPending = true;
-        send(Frames.writeString(Messages.startFrame(Messages.OPEN_RELAY, RELAY_REQUEST_ID), address));
+        send(Frames.writeString(Messages.startFrame(Messages.OPEN_RELAY, RELAY_REQUEST_ID), endpoint.name()));
     }
 
     private void disconnect(String reason) {

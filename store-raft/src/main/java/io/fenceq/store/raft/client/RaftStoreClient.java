@@ -91,7 +91,8 @@ public final class RaftStoreClient implements Store {
                         combineSets(
                                 eventLoop,
                                 sets.stream()
-                                        .<Store>map(set -> new RaftStoreClient(eventLoop, security, set, clientName))
+                                        .<Store>map(set -> new RaftStoreClient(
+                                                eventLoop, security, set, seedAddresses, clientName))
                                         .toList(),
                                 result);
                     }
@@ -116,19 +117,25 @@ public final class RaftStoreClient implements Store {
     public static CompletableFuture<Store> connectForRecovery(
             EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster) {
         return CompletableFuture.supplyAsync(
-                () -> new RaftStoreClient(eventLoop, security, cluster, Messages.RECOVERY_CLIENT_NAME), eventLoop);
+                () -> new RaftStoreClient(eventLoop, security, cluster, List.of(), Messages.RECOVERY_CLIENT_NAME),
+                eventLoop);
     }
 
     private RaftStoreClient(
-            EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster, String clientName) {
+            EventLoop eventLoop,
+            TransportSecurity security,
+            ClusterDescription cluster,
+            List<String> seedAddresses,
+            String clientName) {
         this.eventLoop = eventLoop;
         layout = cluster.layout();
         Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, layout.clusterId(), clientName);
         NodeConnection.Listener listener = new NodeListener();
         router = new LeaderRouter(
                 layout.groupCount(),
-                cluster.replicaAddresses(),
-                address -> new NodeConnection(eventLoop, security, address, handshake, listener));
+                cluster.replicas(),
+                seedAddresses,
+                endpoint -> new NodeConnection(eventLoop, security, endpoint, handshake, listener));
         membership = new MembershipClient(router::broadcastFrame);
         ticker = eventLoop.scheduleWithFixedDelay(this::tick, 0, NodeConnection.TICK_MILLIS, MILLISECONDS);
     }

@@ -10,6 +10,7 @@ import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
@@ -39,7 +40,7 @@ public final class RaftStoreExporter implements StoreExporter {
 
     private record GroupId(int setIndex, int group) {}
 
-    private record NodeId(String address, long clusterId) {}
+    private record NodeId(Endpoint endpoint, long clusterId) {}
 
     private record Export(NodeId node, int group, long id, int firstShard) {}
 
@@ -163,14 +164,13 @@ public final class RaftStoreExporter implements StoreExporter {
         try {
             return StoreAdmin.retryCall(
                     TIMEOUT,
-                    () -> StoreAdmin.getFirstResult(set.replicaAddresses(), address -> {
-                        var node = new NodeId(address, set.layout().clusterId());
+                    () -> StoreAdmin.getFirstResult(set.replicas(), replica -> {
+                        var node = new NodeId(replica, set.layout().clusterId());
                         return sendRequest(node, createRequest(Messages.PAUSE_WRITES, id, 0, body -> node));
                     }));
         } catch (IOException e) {
             throw new IOException(
-                    "group " + id.group() + " of replica set " + id.setIndex()
-                            + " has no leader of release 0.4.1 or later: " + e.getMessage(),
+                    "group " + id.group() + " of replica set " + id.setIndex() + " has no leader: " + e.getMessage(),
                     e);
         }
     }
@@ -193,7 +193,7 @@ public final class RaftStoreExporter implements StoreExporter {
         return connectionsByNode
                 .computeIfAbsent(
                         node,
-                        key -> new AdminConnection(eventLoop, security, key.address(), key.clusterId(), CLIENT_NAME))
+                        key -> new AdminConnection(eventLoop, security, key.endpoint(), key.clusterId(), CLIENT_NAME))
                 .sendRequest(request);
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.transport.Endpoint;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,44 +18,44 @@ final class RelayedConnections {
     /** A node removes a member whose last heartbeat came on a closed connection, so heartbeats move first. */
     private static final long CLOSE_DELAY_MILLIS = 3_000;
 
-    private final Map<String, NodeConnection> directByAddress;
-    private final Map<String, NodeConnection> relayedByAddress = new HashMap<>();
-    private final Map<String, Long> unusedMillisByAddress = new HashMap<>();
+    private final Map<Endpoint, NodeConnection> directByEndpoint;
+    private final Map<Endpoint, NodeConnection> relayedByEndpoint = new HashMap<>();
+    private final Map<Endpoint, Long> unusedMillisByEndpoint = new HashMap<>();
 
-    RelayedConnections(Map<String, NodeConnection> directByAddress) {
-        this.directByAddress = directByAddress;
+    RelayedConnections(Map<Endpoint, NodeConnection> directByEndpoint) {
+        this.directByEndpoint = directByEndpoint;
     }
 
     Collection<NodeConnection> getConnections() {
-        return relayedByAddress.values();
+        return relayedByEndpoint.values();
     }
 
     /** Returns {@code direct}, unless it is disconnected and its node has a relayed connection. */
     NodeConnection selectConnection(NodeConnection direct) {
-        return direct.hasState() ? direct : relayedByAddress.getOrDefault(direct.getAddress(), direct);
+        return direct.hasState() ? direct : relayedByEndpoint.getOrDefault(direct.getEndpoint(), direct);
     }
 
     /** {@code outageMillis} is the time for which a group has had no known leader. */
     void tick(long outageMillis, Predicate<NodeConnection> isLeader) {
-        unusedMillisByAddress.replaceAll((address, unusedMillis) -> unusedMillis + NodeConnection.TICK_MILLIS);
-        directByAddress.forEach((address, direct) -> {
+        unusedMillisByEndpoint.replaceAll((endpoint, unusedMillis) -> unusedMillis + NodeConnection.TICK_MILLIS);
+        directByEndpoint.forEach((endpoint, direct) -> {
             if (direct.hasState() || (outageMillis < OPEN_DELAY_MILLIS && !isLeader.test(selectConnection(direct))))
                 return;
-            relayedByAddress.computeIfAbsent(address, key -> direct.createRelayedConnection(this::listRelayAddresses));
-            unusedMillisByAddress.put(address, 0L);
+            relayedByEndpoint.computeIfAbsent(endpoint, key -> direct.createRelayedConnection(this::listRelays));
+            unusedMillisByEndpoint.put(endpoint, 0L);
         });
-        unusedMillisByAddress.values().removeIf(unusedMillis -> unusedMillis >= CLOSE_DELAY_MILLIS);
-        relayedByAddress.forEach((address, relayed) -> {
-            if (unusedMillisByAddress.containsKey(address)) relayed.tick();
+        unusedMillisByEndpoint.values().removeIf(unusedMillis -> unusedMillis >= CLOSE_DELAY_MILLIS);
+        relayedByEndpoint.forEach((endpoint, relayed) -> {
+            if (unusedMillisByEndpoint.containsKey(endpoint)) relayed.tick();
             else relayed.close();
         });
-        relayedByAddress.keySet().retainAll(unusedMillisByAddress.keySet());
+        relayedByEndpoint.keySet().retainAll(unusedMillisByEndpoint.keySet());
     }
 
-    private List<String> listRelayAddresses() {
-        return directByAddress.values().stream()
+    private List<Endpoint> listRelays() {
+        return directByEndpoint.values().stream()
                 .filter(NodeConnection::hasState)
-                .map(NodeConnection::getAddress)
+                .map(NodeConnection::getEndpoint)
                 .toList();
     }
 }

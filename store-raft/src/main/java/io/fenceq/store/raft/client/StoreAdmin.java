@@ -10,6 +10,7 @@ import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
@@ -46,9 +47,20 @@ public final class StoreAdmin {
     private static final String CLIENT_NAME = "admin";
 
     private final TransportSecurity security;
+    private final List<Endpoint> expectedNodes;
 
     public StoreAdmin(TransportSecurity security) {
+        this(security, List.of());
+    }
+
+    private StoreAdmin(TransportSecurity security, List<Endpoint> expectedNodes) {
         this.security = security;
+        this.expectedNodes = expectedNodes;
+    }
+
+    /** Returns an instance whose requests to the address of one of {@code nodes} fail if another node answers there. */
+    public StoreAdmin withExpectedNodes(List<Endpoint> nodes) {
+        return new StoreAdmin(security, List.copyOf(nodes));
     }
 
     /** Creates the cluster once all of its nodes are running and empty. Does nothing if the node has a cluster. */
@@ -110,7 +122,8 @@ public final class StoreAdmin {
                 timeout,
                 loop -> getFirstResult(
                         addresses,
-                        address -> AdminConnection.sendSingleRequest(loop, security, address, CLIENT_NAME, request)
+                        address -> AdminConnection.sendSingleRequest(
+                                        loop, security, getEndpoint(address), CLIENT_NAME, request)
                                 .thenCompose(status -> requireLeader(status, group))));
     }
 
@@ -133,7 +146,8 @@ public final class StoreAdmin {
                         address -> connectionsByAddress
                                 .computeIfAbsent(
                                         address,
-                                        key -> new AdminConnection(loop, security, key, clusterId, CLIENT_NAME))
+                                        key -> new AdminConnection(
+                                                loop, security, getEndpoint(key), clusterId, CLIENT_NAME))
                                 .sendRequest(request)));
     }
 
@@ -152,15 +166,14 @@ public final class StoreAdmin {
 
     /** Fails only when every call has failed. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
-    static <T> CompletableFuture<T> getFirstResult(
-            List<String> addresses, Function<String, CompletableFuture<T>> call) {
+    static <N, T> CompletableFuture<T> getFirstResult(List<N> nodes, Function<N, CompletableFuture<T>> call) {
         CompletableFuture<T> firstResult = new CompletableFuture<>();
         AtomicInteger failureCount = new AtomicInteger();
-        for (String address : addresses) {
-            call.apply(address).whenComplete((result, failure) -> {
+        for (N node : nodes) {
+            call.apply(node).whenComplete((result, failure) -> {
                 if (failure == null) {
                     firstResult.complete(result);
-                } else if (failureCount.incrementAndGet() == addresses.size()) {
+                } else if (failureCount.incrementAndGet() == nodes.size()) {
                     firstResult.completeExceptionally(failure);
                 }
             });
@@ -168,10 +181,18 @@ public final class StoreAdmin {
         return firstResult;
     }
 
+    private Endpoint getEndpoint(String address) {
+        return expectedNodes.stream()
+                .filter(node -> node.address().equals(address))
+                .findFirst()
+                .orElse(Endpoint.ofAnyNode(address));
+    }
+
     private <T> T callNode(String address, Request<T> request, Duration timeout)
             throws IOException, InterruptedException {
         return retryUntilTimeout(
-                timeout, loop -> AdminConnection.sendSingleRequest(loop, security, address, CLIENT_NAME, request));
+                timeout,
+                loop -> AdminConnection.sendSingleRequest(loop, security, getEndpoint(address), CLIENT_NAME, request));
     }
 
     private static <T> T retryUntilTimeout(Duration timeout, Function<EventLoop, CompletableFuture<T>> attempt)

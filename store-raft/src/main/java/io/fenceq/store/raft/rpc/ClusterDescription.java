@@ -1,19 +1,24 @@
 package io.fenceq.store.raft.rpc;
 
 import io.fenceq.store.StoreLayout;
+import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
  * The layout and the nodes of one replica set.
  *
- * @param replicaAddresses host:port of every node; each holds a replica of every group
+ * @param replicas every node; each holds a replica of every group
  */
-public record ClusterDescription(StoreLayout layout, List<String> replicaAddresses, ReplicaSet replicaSet) {
+public record ClusterDescription(StoreLayout layout, List<Endpoint> replicas, ReplicaSet replicaSet) {
+    public List<String> replicaAddresses() {
+        return replicas.stream().map(Endpoint::address).toList();
+    }
+
     public ByteBuf encode(ByteBuf output) {
         output.writeLong(layout.clusterId()).writeInt(layout.groupCount());
         Lists.writeList(output, layout.groupByShard(), output::writeShort);
-        return Lists.writeStrings(output, replicaAddresses)
+        return Lists.writeEndpoints(output, replicas)
                 .writeInt(replicaSet.index())
                 .writeInt(replicaSet.count());
     }
@@ -24,7 +29,7 @@ public record ClusterDescription(StoreLayout layout, List<String> replicaAddress
                         input.readLong(),
                         input.readInt(),
                         List.copyOf(Lists.readList(input, input::readUnsignedShort))),
-                Lists.readStrings(input),
+                Lists.readEndpoints(input),
                 new ReplicaSet(input.readInt(), input.readInt()));
     }
 }

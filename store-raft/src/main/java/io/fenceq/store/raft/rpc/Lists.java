@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -24,6 +25,17 @@ public final class Lists {
 
     public static List<String> readStrings(ByteBuf input) {
         return readList(input, () -> Frames.readString(input));
+    }
+
+    public static ByteBuf writeEndpoints(ByteBuf output, Collection<Endpoint> endpoints) {
+        return writeList(
+                output,
+                endpoints,
+                endpoint -> Frames.writeString(Frames.writeString(output, endpoint.name()), endpoint.address()));
+    }
+
+    public static List<Endpoint> readEndpoints(ByteBuf input) {
+        return readList(input, () -> new Endpoint(Frames.readString(input), Frames.readString(input)));
     }
 
     /** The list grows as elements are read, so a false count causes no large allocation. */

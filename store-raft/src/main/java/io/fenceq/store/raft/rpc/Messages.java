@@ -42,8 +42,8 @@ public final class Messages {
     public static final byte PAUSE_WRITES = 30;
 
     /**
-     * Request to a leader: a group index (4 bytes), and from 0.4.1 on the ID (8) of a pause that must not have ended. The reply is the
-     * ID (8 bytes) of a new snapshot of the group.
+     * Request to a leader: a group index (4 bytes), and the ID (8) of a pause that must not have ended, or 0. The reply
+     * is the ID (8 bytes) of a new snapshot of the group.
      */
     public static final byte OPEN_EXPORT = 10;
 
@@ -60,7 +60,7 @@ public final class Messages {
     public static final byte SET_RECOVERY_LOCK = 14;
 
     /**
-     * Request: the address of another replica (a string). After the empty reply, the node forwards this connection's
+     * Request: the name of another replica (a string). After the empty reply, the node forwards this connection's
      * frames to and from that replica.
      */
     public static final byte OPEN_RELAY = 17;

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.List;
  * What a client needs to route requests.
  *
  * @param leaderTermByGroup for each group, the term in which the node leads it, or {@link #NOT_LEADER}
- * @param replicaAddresses host:port of every replica that this node knows of
+ * @param replicas every replica that this node knows of
  * @param preferredGroups the groups that the node leads whenever it is healthy
  * @param zone empty if the node has none
  * @param slowReason why the node gives up its leadership as slow, or empty
@@ -16,7 +17,7 @@ import java.util.List;
 public record NodeState(
         List<Long> leaderTermByGroup,
         boolean isSpaceLow,
-        List<String> replicaAddresses,
+        List<Endpoint> replicas,
         List<Integer> preferredGroups,
         String zone,
         String slowReason) {
@@ -24,7 +25,7 @@ public record NodeState(
 
     public ByteBuf encode(ByteBuf output) {
         Lists.writeList(output, leaderTermByGroup, output::writeLong).writeBoolean(isSpaceLow);
-        Lists.writeStrings(output, replicaAddresses);
+        Lists.writeEndpoints(output, replicas);
         Frames.writeString(Lists.writeList(output, preferredGroups, output::writeInt), zone);
         return Frames.writeString(output, slowReason);
     }
@@ -33,7 +34,7 @@ public record NodeState(
         return new NodeState(
                 Lists.readList(input, input::readLong),
                 input.readBoolean(),
-                Lists.readStrings(input),
+                Lists.readEndpoints(input),
                 Lists.readList(input, input::readInt),
                 Frames.readString(input),
                 Frames.readString(input));

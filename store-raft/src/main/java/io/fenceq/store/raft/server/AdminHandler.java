@@ -29,14 +29,12 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
     /** @throws IllegalArgumentException if the request is invalid */
     void handleRequest(Connection connection, byte type, long requestId, ByteBuf body) {
         switch (type) {
-            // Release 0.4.0 neither sends nor reads the wall-clock time that follows the status.
             case Messages.GET_STATUS ->
                 connection.send(getStatus().encode(startResult(requestId)).writeLong(System.currentTimeMillis()));
             case Messages.DESCRIBE_CLUSTER ->
                 connection.send(
                         host.isInitialized()
-                                ? new ClusterDescription(
-                                                host.getLayout(), host.getReplicaAddresses(), host.getReplicaSet())
+                                ? new ClusterDescription(host.getLayout(), host.getReplicas(), host.getReplicaSet())
                                         .encode(startResult(requestId))
                                 : Messages.encodeRetry(requestId, "the store is not initialized"));
             case Messages.LIST_KNOWN_ADDRESSES ->

@@ -3,6 +3,7 @@ package io.fenceq.store.raft.server;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
@@ -19,13 +20,15 @@ final class ClientRelay implements ConnectionListener {
     private final Connection client;
     private final Connection target;
 
-    /** @throws IllegalArgumentException if {@code targetAddress} is not that of a replica */
-    ClientRelay(Connection client, String targetAddress, StoreHost host, TransportSecurity security) {
-        if (!host.getReplicaAddresses().contains(targetAddress))
-            throw new IllegalArgumentException("the target of a relay must be one of " + host.getReplicaAddresses());
+    /** @throws IllegalArgumentException if {@code targetName} is not that of a replica */
+    ClientRelay(Connection client, String targetName, StoreHost host, TransportSecurity security) {
+        Endpoint endpoint = host.getReplicas().stream()
+                .filter(replica -> replica.name().equals(targetName))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the target of a relay is no replica: " + targetName));
         this.client = client;
         var handshake = new Handshake(Purpose.STORE_CLIENT, 0, host.getClusterId(), host.getNodeName());
-        target = Connection.connect(client.getEventLoop(), security, targetAddress, handshake, this);
+        target = Connection.connect(client.getEventLoop(), security, endpoint, handshake, this);
     }
 
     void forwardRequest(byte type, long requestId, ByteBuf body) {

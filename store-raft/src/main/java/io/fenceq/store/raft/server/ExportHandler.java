@@ -30,7 +30,7 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses paus
     CompletableFuture<Long> openExport(ByteBuf request) {
         GroupReplica group = GroupReplica.readGroup(request, groups);
         if (!group.log().isLeader()) return CompletableFuture.failedFuture(new IOException("not the leader"));
-        long pauseId = request.isReadable() ? request.readLong() : 0;
+        long pauseId = request.readLong();
         if (pauseId != 0 && !pauses.isPaused(group, pauseId)) return createTimeoutFailure();
         CompletableFuture<Long> exportId =
                 host.getExports(groups.indexOf(group)).openExport();

@@ -19,6 +19,7 @@ import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
 public final class InMemoryStoreServer implements AutoCloseable {
     private static final long CLUSTER_ID = 1;
     private static final long TERM = 1;
+    private static final String NODE_NAME = "memory";
 
     /** Stands for the fsync, so that a broker has several commits in flight. */
     private static final long WRITE_DELAY_MILLIS = 1;
@@ -64,7 +66,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
                     TransportSecurity.PLAINTEXT,
                     "127.0.0.1:0",
                     () -> CLUSTER_ID,
-                    "memory",
+                    NODE_NAME,
                     peer -> new TransportServer.Assignment(eventLoop, new ClientListener()));
         } catch (IOException e) {
             EventLoops.stopEventLoop(eventLoop);
@@ -117,7 +119,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
         var nodeState = new NodeState(
                 Collections.nCopies(layout.groupCount(), TERM),
                 /* isSpaceLow= */ false,
-                List.of(getAddress()),
+                List.of(new Endpoint(NODE_NAME, getAddress())),
                 List.of(),
                 "",
                 "");
@@ -152,7 +154,8 @@ public final class InMemoryStoreServer implements AutoCloseable {
                     publishView();
                 }
                 case Messages.DESCRIBE_CLUSTER ->
-                    connection.send(new ClusterDescription(layout, List.of(getAddress()), ReplicaSet.SINGLE)
+                    connection.send(new ClusterDescription(
+                                    layout, List.of(new Endpoint(NODE_NAME, getAddress())), ReplicaSet.SINGLE)
                             .encode(Messages.startFrame(Messages.RESULT, requestId)));
                 case Messages.PING -> sendState(connection);
                 default ->

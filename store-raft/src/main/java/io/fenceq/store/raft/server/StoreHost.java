@@ -4,6 +4,7 @@ import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.SnapshotExports;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Handshake;
 import java.io.IOException;
 import java.util.List;
@@ -26,12 +27,12 @@ public interface StoreHost {
 
     ReplicaSet getReplicaSet();
 
-    /** Returns host:port of every replica, as far as this node knows them. */
-    List<String> getReplicaAddresses();
+    /** Returns every replica, as far as this node knows them. */
+    List<Endpoint> getReplicas();
 
-    /** Also includes the removed replicas that this node still knows. */
+    /** Returns host:port of every replica, and of the removed ones that this node still knows. */
     default List<String> getKnownAddresses() {
-        return getReplicaAddresses();
+        return getReplicas().stream().map(Endpoint::address).toList();
     }
 
     List<String> getReplicaNames();

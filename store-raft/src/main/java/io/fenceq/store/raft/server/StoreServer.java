@@ -91,7 +91,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         return new NodeState(
                 groups.stream().map(GroupReplica::getLeaderTerm).toList(),
                 isSpaceLow,
-                host.getReplicaAddresses(),
+                host.getReplicas(),
                 host.getPreferredGroups(),
                 host.getZone(),
                 host.getSlowReason());

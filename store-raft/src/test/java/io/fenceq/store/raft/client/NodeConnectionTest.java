@@ -7,6 +7,7 @@ import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.raft.IncompleteFrameServer;
 import io.fenceq.store.raft.server.InMemoryStoreServer;
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
@@ -79,6 +80,10 @@ class NodeConnectionTest {
         };
         var handshake = new Handshake(Purpose.STORE_CLIENT, 0, 1, "broker");
         return new NodeConnection(
-                server.clientLoop, TransportSecurity.PLAINTEXT, server.getAddress(), handshake, listener);
+                server.clientLoop,
+                TransportSecurity.PLAINTEXT,
+                Endpoint.ofAnyNode(server.getAddress()),
+                handshake,
+                listener);
     }
 }

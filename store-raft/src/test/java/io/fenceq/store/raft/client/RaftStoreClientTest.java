@@ -4,6 +4,7 @@ import static io.fenceq.store.testing.BlockingStore.retryUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -12,6 +13,7 @@ import io.fenceq.store.MembershipView;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
@@ -20,6 +22,7 @@ import io.fenceq.store.memory.InMemoryState;
 import io.fenceq.store.raft.ClientFilterProxy;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.Connection;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.LoopbackPorts;
@@ -29,10 +32,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +51,7 @@ class RaftStoreClientTest {
     private static final List<WriteResult> UNKNOWN = List.of(WriteResult.UNKNOWN);
 
     private final InMemoryState state = new InMemoryState();
-    private final List<String> addresses = new CopyOnWriteArrayList<>();
+    private final List<Endpoint> replicas = new CopyOnWriteArrayList<>();
     private final List<ScriptedNode> nodes = new ArrayList<>();
     private final EventLoop eventLoop = EventLoops.createEventLoop("client");
 
@@ -138,6 +143,69 @@ class RaftStoreClientTest {
     }
 
     @Test
+    void doesNotTakeAReplicaForTheOneWhoseAddressItHas() throws Exception {
+        startNodes(WriteTimeouts.NONE);
+        nodes.get(0).setLeaderTerm(1);
+        replicas.set(1, new Endpoint("node-1", replicas.get(2).address()));
+        BlockingStore store = connect();
+
+        var expectedRoles = Map.of(
+                "node-0", ReplicaStatus.Role.LEADER,
+                "node-1", ReplicaStatus.Role.UNREACHABLE,
+                "node-2", ReplicaStatus.Role.FOLLOWER);
+        retryUntil(() -> getRolesByName(store), expectedRoles::equals);
+        // The client keeps trying, because the address can lead to the expected node at any time.
+        retryUntil(nodes.get(2).clientConnectionCount::get, count -> count > 3);
+        assertEquals(expectedRoles, getRolesByName(store));
+    }
+
+    @Test
+    void findsMovedReplicasThroughASeedThatNoReplicaLists() throws Exception {
+        startNodes(WriteTimeouts.NONE);
+        Endpoint seed = replicas.remove(2);
+        Endpoint movedLeader = replicas.remove(1);
+        nodes.get(0).setLeaderTerm(1);
+        BlockingStore store = connect(seed.address());
+        assertInstanceOf(WriteResult.Acquired.class, store.write(createAcquisition(0)));
+
+        nodes.get(0).close();
+        replicas.set(0, movedLeader);
+        nodes.get(1).setLeaderTerm(2);
+
+        retryUntil(() -> getRolesByName(store), Map.of("node-1", ReplicaStatus.Role.LEADER)::equals);
+        assertInstanceOf(WriteResult.Acquired.class, store.write(createAcquisition(1)));
+    }
+
+    @Test
+    void forgetsARemovedReplicaThatStillListsItself() throws Exception {
+        BlockingStore store = startCluster(WriteTimeouts.NONE);
+        retryUntil(() -> getRolesByName(store), roles -> roles.get("node-2") == ReplicaStatus.Role.FOLLOWER);
+
+        nodes.get(2).replicas = List.copyOf(replicas);
+        replicas.remove(2);
+
+        retryUntil(() -> getRolesByName(store), roles -> !roles.containsKey("node-2"));
+    }
+
+    @Test
+    void commandRefusesAnotherNodeAtTheAddressOfAReplica() throws Exception {
+        startNodes(WriteTimeouts.NONE);
+        String address = replicas.get(1).address();
+        var admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+        assertEquals(
+                "node-1",
+                admin.withExpectedNodes(replicas)
+                        .getStatus(address, Duration.ofSeconds(30))
+                        .nodeName());
+
+        var failure = assertThrows(
+                IOException.class,
+                () -> admin.withExpectedNodes(List.of(new Endpoint("node-0", address)))
+                        .getStatus(address, Duration.ofSeconds(2)));
+        assertTrue(failure.getMessage().contains("belongs to node node-1, not node-0"), failure.getMessage());
+    }
+
+    @Test
     void retriesWithBackoffWhileTheLeaderIsOverloaded() throws Exception {
         BlockingStore store = startCluster(WriteTimeouts.NONE);
         store.write(createAcquisition(0));
@@ -151,8 +219,8 @@ class RaftStoreClientTest {
     void waitsForInitialization() throws Exception {
         startNodes(WriteTimeouts.NONE);
         nodes.get(0).clusterId = Handshake.UNKNOWN_CLUSTER_ID;
-        CompletableFuture<Store> connected =
-                RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, addresses.subList(0, 1), "test");
+        CompletableFuture<Store> connected = RaftStoreClient.connect(
+                eventLoop, TransportSecurity.PLAINTEXT, List.of(replicas.get(0).address()), "test");
         Thread.sleep(3 * NodeConnection.RECONNECT_DELAY_MILLIS);
         assertFalse(connected.isDone());
         nodes.get(0).clusterId = 1;
@@ -270,9 +338,11 @@ class RaftStoreClientTest {
     }
 
     private ClientFilterProxy startLeaderBehindProxy() throws IOException {
-        nodes.add(new ScriptedNode(state, addresses, WriteTimeouts.NONE));
+        nodes.add(new ScriptedNode(state, replicas, WriteTimeouts.NONE));
         String proxyAddress = LoopbackPorts.reserveAddress();
-        var proxy = new ClientFilterProxy(proxyAddress, addresses.set(0, proxyAddress));
+        var proxy = new ClientFilterProxy(
+                proxyAddress,
+                replicas.set(0, new Endpoint("node-0", proxyAddress)).address());
         nodes.get(0).setLeaderTerm(1);
         return proxy;
     }
@@ -284,7 +354,7 @@ class RaftStoreClientTest {
     }
 
     private void startNodes(WriteTimeouts timeouts) throws IOException {
-        for (int index = 0; index < 3; index++) nodes.add(new ScriptedNode(state, addresses, timeouts));
+        for (int index = 0; index < 3; index++) nodes.add(new ScriptedNode(state, replicas, timeouts));
     }
 
     private BlockingStore startCluster(WriteTimeouts timeouts) throws Exception {
@@ -293,9 +363,18 @@ class RaftStoreClientTest {
         return connect();
     }
 
+    private static Map<String, ReplicaStatus.Role> getRolesByName(BlockingStore store) {
+        return store.callOnStoreThread(Store::getReplicaStatuses).stream()
+                .collect(Collectors.toMap(ReplicaStatus::name, ReplicaStatus::role));
+    }
+
     private BlockingStore connect() throws Exception {
+        return connect(replicas.get(0).address());
+    }
+
+    private BlockingStore connect(String seedAddress) throws Exception {
         return new BlockingStore(
-                RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, addresses.subList(0, 1), "test")
+                RaftStoreClient.connect(eventLoop, TransportSecurity.PLAINTEXT, List.of(seedAddress), "test")
                         .get(),
                 eventLoop);
     }

@@ -18,6 +18,7 @@ import io.fenceq.store.raft.server.GroupReplica;
 import io.fenceq.store.raft.server.StoreHost;
 import io.fenceq.store.raft.server.StoreServer;
 import io.fenceq.store.raft.state.SnapshotExports;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
@@ -38,6 +39,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     final AtomicInteger clientConnectionCount = new AtomicInteger();
     volatile long clusterId = 1;
     final AtomicInteger overloadedProposalCount = new AtomicInteger();
+    volatile List<Endpoint> replicas;
     volatile boolean isOverloaded;
     volatile boolean isSpaceLow;
     volatile Runnable beforeRead = () -> {};
@@ -46,17 +48,18 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     private final EventLoop eventLoop = EventLoops.createEventLoop("scripted-node");
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
     private final InMemoryState state;
-    private final List<String> clusterAddresses;
+    private final String name;
     private final StoreServer server;
     private final TransportServer transport;
     private volatile Runnable leadershipListener;
     private volatile long leaderTerm;
     private boolean isClosed;
 
-    /** Adds its own address to {@code clusterAddresses}. */
-    ScriptedNode(InMemoryState state, List<String> clusterAddresses, WriteTimeouts timeouts) throws IOException {
+    /** Adds itself to {@code replicas}, which it reports to its clients. */
+    ScriptedNode(InMemoryState state, List<Endpoint> replicas, WriteTimeouts timeouts) throws IOException {
         this.state = state;
-        this.clusterAddresses = clusterAddresses;
+        this.replicas = replicas;
+        name = "node-" + replicas.size();
         GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT, () -> true);
         server = new StoreServer(eventLoop, TransportSecurity.PLAINTEXT, this, List.of(group), timeouts);
         transport = TransportServer.bind(
@@ -64,7 +67,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
                     if (peer.clusterId() == clusterId) clientConnectionCount.incrementAndGet();
                     return server.acceptConnection(peer);
                 });
-        clusterAddresses.add("127.0.0.1:" + transport.getPort());
+        replicas.add(new Endpoint(name, "127.0.0.1:" + transport.getPort()));
     }
 
     void setLeaderTerm(long term) {
@@ -156,7 +159,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
 
     @Override
     public String getNodeName() {
-        return "scripted";
+        return name;
     }
 
     @Override
@@ -175,8 +178,8 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
-    public List<String> getReplicaAddresses() {
-        return List.copyOf(clusterAddresses);
+    public List<Endpoint> getReplicas() {
+        return List.copyOf(replicas);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.fenceq.store.raft.client.AdminConnection.Request;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
@@ -47,7 +48,7 @@ class WritePauseTest {
                                     new AdminConnection(
                                             eventLoop,
                                             TransportSecurity.PLAINTEXT,
-                                            address,
+                                            Endpoint.ofAnyNode(address),
                                             layout.clusterId(),
                                             "test"),
                                     layout,

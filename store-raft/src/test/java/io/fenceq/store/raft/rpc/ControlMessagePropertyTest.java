@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.Member;
+import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -24,7 +25,13 @@ class ControlMessagePropertyTest {
         checkDecoder(new Heartbeat(MEMBER, 2, 3, 4, true, false), Heartbeat::encode, Heartbeat::decode);
         checkDecoder(new ViewUpdate(1, 2, List.of("old"), List.of(MEMBER)), ViewUpdate::encode, ViewUpdate::decode);
         checkDecoder(
-                new NodeState(List.of(1L, 2L), true, List.of("127.0.0.1:3"), List.of(1), "zone", "slow_disk"),
+                new NodeState(
+                        List.of(1L, 2L),
+                        true,
+                        List.of(new Endpoint("store-0", "127.0.0.1:3")),
+                        List.of(1),
+                        "zone",
+                        "slow_disk"),
                 NodeState::encode,
                 NodeState::decode);
     }

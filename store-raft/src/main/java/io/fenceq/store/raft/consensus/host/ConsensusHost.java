@@ -13,6 +13,7 @@ import io.fenceq.store.raft.consensus.library.RaftLibrary;
 import io.fenceq.store.raft.consensus.log.Tuning;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.node.NodeIdentity;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.HandshakeException;
 import io.fenceq.transport.TransportServer.Assignment;
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -201,11 +202,14 @@ public final class ConsensusHost<R> implements AutoCloseable {
         return groups.get(0).getMemberAddresses();
     }
 
-    /** Returns the addresses of the replicas of all groups, sorted. A node that knows none returns those of its options. */
-    public List<String> getMemberAddresses() {
-        Set<String> addresses = new TreeSet<>();
-        groups.forEach(group -> addresses.addAll(group.getMemberAddresses().values()));
-        return List.copyOf(addresses.isEmpty() ? options.peers().values() : addresses);
+    /** Returns the replicas of all groups, sorted by name. A node that knows none returns those of its options. */
+    public List<Endpoint> getMemberEndpoints() {
+        Map<String, String> addressByName = new TreeMap<>();
+        groups.forEach(group -> addressByName.putAll(group.getMemberAddresses()));
+        if (addressByName.isEmpty()) addressByName.putAll(options.peers());
+        return addressByName.entrySet().stream()
+                .map(member -> new Endpoint(member.getKey(), member.getValue()))
+                .toList();
     }
 
     /** Returns the addresses of this node and of every peer that it calls, also of removed replicas. */

@@ -192,7 +192,6 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         return context.identity()
                 .createStatus()
                 .setZone(context.options().zone())
-                .setAcceptsKeepAlives(true)
                 .putAllMemberAddresses(getMemberAddresses())
                 .setGroup(createStatus()
                         .setWitnessedProgress(requester.getEarlierProgress())

@@ -26,7 +26,6 @@ public final class Peer implements ConnectionListener {
 
     private static final int MAX_RESPONSIVE_SILENT_TICKS = 500 / Ticks.TICK_MILLIS;
     private static final int MAX_ALIVE_SILENT_TICKS = ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS / Ticks.TICK_MILLIS;
-    private static final int NAME_MISMATCH_DELAY_TICKS = 1_000 / Ticks.TICK_MILLIS;
     private static final int MAX_PENDING_REQUESTS = 4_096;
 
     /** Marks a reply to no request. */
@@ -41,9 +40,7 @@ public final class Peer implements ConnectionListener {
     private volatile boolean isConnected;
     private @Nullable String closeReason;
     private long nextRequestId;
-    private int reconnectDelayTicks;
     private volatile int silentTicks;
-    private boolean acceptsKeepAlives;
     private boolean hasKeepAlivePermit;
 
     private final PeerProgress progress = new PeerProgress();
@@ -77,13 +74,9 @@ public final class Peer implements ConnectionListener {
         this.zone = zone;
     }
 
-    void setAcceptsKeepAlives(boolean acceptsKeepAlives) {
-        this.acceptsKeepAlives = acceptsKeepAlives;
-    }
-
-    /** Returns true at most once per tick, and only if the peer accepts keep-alives. */
+    /** Returns true at most once per tick. */
     boolean acquireKeepAlivePermit() {
-        boolean isAcquired = hasKeepAlivePermit && acceptsKeepAlives;
+        boolean isAcquired = hasKeepAlivePermit;
         hasKeepAlivePermit = false;
         return isAcquired;
     }
@@ -117,11 +110,9 @@ public final class Peer implements ConnectionListener {
 
     public void maintainConnection() {
         hasKeepAlivePermit = true;
-        if (reconnectDelayTicks > 0) {
-            reconnectDelayTicks--;
-        } else if (connection == null) {
+        if (connection == null) {
             silentTicks = 0;
-            connection = network.connect(address, this);
+            connection = network.connect(this);
         } else if (silentTicks >= MAX_SILENT_TICKS) {
             connection.close();
         } else {
@@ -142,12 +133,6 @@ public final class Peer implements ConnectionListener {
 
     @Override
     public void onOpen(Connection openConnection) {
-        String actualName = openConnection.getPeer().nodeName();
-        if (!actualName.equals(name)) {
-            reconnectDelayTicks = NAME_MISMATCH_DELAY_TICKS;
-            openConnection.closeWithReason("the address belongs to node " + actualName + ", not " + name);
-            return;
-        }
         if (closeReason != null) {
             LOG.info("Group {}: connected to {}", network.getGroup(), name);
         }
@@ -176,7 +161,6 @@ public final class Peer implements ConnectionListener {
         }
         connection = null;
         isConnected = false;
-        acceptsKeepAlives = false; // The peer can restart with another release.
         closeReason = reason;
         callbacksByRequestId.values().forEach(callback -> network.failRequest(name, callback));
         callbacksByRequestId.clear();

@@ -15,6 +15,7 @@ import io.fenceq.store.raft.consensus.status.PeerLinks;
 import io.fenceq.transport.Addresses;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
 import io.netty.buffer.ByteBuf;
@@ -135,10 +136,15 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         context.runLater(() -> callback.accept(ErrorResponses.createError("Node " + peerName + " is unreachable")));
     }
 
-    Connection connect(String address, Peer peer) {
+    Connection connect(Peer peer) {
         Handshake handshake =
                 new Handshake(Purpose.RAFT, context.group(), context.identity().getClusterId(), context.getNodeName());
-        return Connection.connect(context.eventLoop(), context.options().security(), address, handshake, peer);
+        return Connection.connect(
+                context.eventLoop(),
+                context.options().security(),
+                new Endpoint(peer.getName(), peer.getAddress()),
+                handshake,
+                peer);
     }
 
     /** May be called on any thread. */
@@ -243,7 +249,6 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
     public void recordStatus(String peerName, StatusResponse status) {
         Peer peer = requireNonNull(findPeer(peerName));
         peer.setZone(status.getZone());
-        peer.setAcceptsKeepAlives(status.getAcceptsKeepAlives());
         status.getMemberAddressesMap().forEach((name, address) -> {
             if (findPeer(name) == null) recordAddress(name, address);
         });

@@ -1,6 +1,6 @@
 package io.fenceq.store.raft.consensus.network;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.raft.consensus.ConsensusOptions;
@@ -52,13 +52,17 @@ class PeerNetworkTest {
             requestStatus(caller);
 
             for (int tickCount = 0; tickCount < 5; tickCount++) {
-                eventLoop.execute(caller.findPeer("removed")::maintainConnection);
-                waitUntil(() -> caller.isUnreachable("removed"));
+                int expectedCount = tickCount + 2;
+                waitUntil(() -> {
+                    if (connectionCount.get() < expectedCount)
+                        caller.findPeer("removed").maintainConnection();
+                    return connectionCount.get() >= expectedCount && caller.isUnreachable("removed");
+                });
                 requestStatus(caller);
             }
 
             assertTrue(caller.findPeer("added").isAlive());
-            assertEquals(2, connectionCount.get());
+            assertFalse(caller.findPeer("removed").isAlive());
         }
     }
 

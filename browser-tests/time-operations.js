@@ -39,7 +39,7 @@ const PAGES = [
 const cluster = startCluster(3);
 const authorityFile = `${cluster.directory}/tls/ca.crt`;
 const agent = new Agent({ keepAlive: true, ca: readFileSync(authorityFile) });
-const addresses = cluster.nodes.flatMap((node) => node.httpAddress ?? []);
+const addresses = cluster.nodes.flatMap((node) => (node.role === "broker" ? node.httpAddress : []));
 const samplesByName = new Map();
 let requestCount = 0;
 

@@ -38,3 +38,13 @@ lasts until each serving broker has done so.
 Waiting for links alone would let one serving broker with a broken network keep all new ones out. A timeout would bring the fault back with a longer TTL. So the standby also ends
 for a peer that has reported the new broker as unreachable. That report is already in the view when the new broker asks for shards, so the existing vertex cover excludes one end of the link in the same view:
 the new broker if it alone is unreachable, and the old one if it reaches none of several.
+
+## A store node's readiness
+
+An open port was the only probe, and says nothing about a majority. The rule is now the question that a rolling restart asks: would every group keep its majority without any one member?
+
+A rule about the node alone ("I have caught up") would keep the two survivors of a failure ready. But a script that waits only for the node that it has just restarted would then stop a second node while a third is down.
+The price of the stricter rule is that readiness is useless for routing, which brokers do by themselves. A peer counts only if its status polls arrive on its own connection, because a node that
+has restarted at a new address reaches its peers before they reach it.
+
+The pages have a port of their own. Sharing the store's port would have needed no option, but it would have meant answering clients without a certificate on a port that admits only nodes.

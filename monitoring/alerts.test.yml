@@ -278,7 +278,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: fenceq, instance: b1, severity: warning}
             exp_annotations:
-              summary: "The certificate of broker b1 expires within 14 days."
+              summary: "The certificate of node b1 expires within 14 days."
               runbook: docs/runbook.md#fenceqcertificateexpiring
   - interval: 1m
     input_series:
@@ -294,7 +294,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: fenceq, instance: b1, kind: tokens, severity: critical}
             exp_annotations:
-              summary: "Broker b1 cannot reload its tokens."
+              summary: "Node b1 cannot reload its tokens."
               runbook: docs/runbook.md#fenceqcredentialsnotreloaded
   - interval: 1m
     input_series:

@@ -143,12 +143,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of broker {{ $labels.instance }} expires within 14 days."
+          summary: "The certificate of node {{ $labels.instance }} expires within 14 days."
           runbook: docs/runbook.md#fenceqcertificateexpiring
       - alert: FenceqCredentialsNotReloaded
         expr: fenceq_credentials_reload_failing == 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Broker {{ $labels.instance }} cannot reload its {{ $labels.kind }}."
+          summary: "Node {{ $labels.instance }} cannot reload its {{ $labels.kind }}."
           runbook: docs/runbook.md#fenceqcredentialsnotreloaded

@@ -52,6 +52,7 @@ class ClusterCommandTest {
         Outcome up = runClusterUp();
         assertEquals(0, up.exitStatus(), up.output());
         assertTrue(up.output().contains(findNode("broker").httpAddress()), up.output());
+        assertEquals("ready\n", sendRequest(findNode("store"), "GET", "/readyz", ""));
         sendRequest("PUT", "/v1/queues/q", "{\"orderingGroup\":\"q\"}");
         sendRequest("POST", "/v1/queues/q/tasks", "{\"taskKey\":\"a\",\"payload\":\"kept\"}");
         assertEquals(
@@ -158,8 +159,11 @@ class ClusterCommandTest {
     }
 
     private String sendRequest(String method, String path, String body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + findNode("broker").httpAddress() + path))
+        return sendRequest(findNode("broker"), method, path, body);
+    }
+
+    private static String sendRequest(ClusterNode node, String method, String path, String body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.httpAddress() + path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
         HttpResponse<String> response = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());

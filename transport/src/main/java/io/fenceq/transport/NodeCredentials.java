@@ -1,8 +1,10 @@
 package io.fenceq.transport;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +31,7 @@ public final class NodeCredentials {
 
     final SslContext serverContext;
     final SslContext clientContext;
+    private final SslContext httpsContext;
     private final List<X509Certificate> certificateChain;
     private final PrivateKey privateKey;
 
@@ -57,6 +60,12 @@ public final class NodeCredentials {
                         .keyManager(privateKey, certificateChain)
                         .endpointIdentificationAlgorithm("HTTPS"),
                 authorities);
+        httpsContext = buildContext(SslContextBuilder.forServer(privateKey, certificateChain), authorities);
+    }
+
+    /** Returns TLS for an accepted connection whose client needs no certificate. */
+    public SslHandler createHttpsHandler(ByteBufAllocator allocator) {
+        return httpsContext.newHandler(allocator);
     }
 
     /** Returns the node's certificate, followed by any intermediate ones. */

@@ -12,6 +12,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,19 @@ public final class TransportServer implements AutoCloseable {
         this.clusterId = clusterId;
         this.nodeName = nodeName;
         this.acceptor = acceptor;
+        serverChannel = bindPort(eventLoop, address, channel -> {
+            if (acceptedChannels.size() >= MAX_CONNECTIONS) {
+                channel.close();
+                return;
+            }
+            acceptedChannels.add(channel);
+            channel.pipeline().addLast(new ServerHandshakeHandler(security));
+        });
+    }
+
+    /** Like {@link #bind}, for any protocol: passes each accepted channel to {@code initializer}, on {@code eventLoop}. */
+    public static Channel bindPort(EventLoop eventLoop, String address, Consumer<Channel> initializer)
+            throws IOException {
         InetSocketAddress resolved = Addresses.resolveAddress(Addresses.parseAddress(address));
         if (resolved.isUnresolved()) throw new IOException("cannot listen on " + address + ": unknown host");
         ChannelFuture bound = new ServerBootstrap()
@@ -75,12 +89,7 @@ public final class TransportServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (acceptedChannels.size() >= MAX_CONNECTIONS) {
-                            channel.close();
-                            return;
-                        }
-                        acceptedChannels.add(channel);
-                        channel.pipeline().addLast(new ServerHandshakeHandler(security));
+                        initializer.accept(channel);
                     }
                 })
                 .bind(resolved)
@@ -89,7 +98,7 @@ public final class TransportServer implements AutoCloseable {
             throw new IOException(
                     "cannot listen on " + address + ": " + Connection.describe(bound.cause()), bound.cause());
         }
-        serverChannel = bound.channel();
+        return bound.channel();
     }
 
     public int getPort() {

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * Assigns names, ports, files and commands to the nodes of a local cluster. From the base port upward lie the brokers'
- * client ports, the store nodes' ports, and the brokers' ports for each other.
+ * client ports, the store nodes' ports, the brokers' ports for each other, and the store nodes' HTTP ports.
  */
 public final class ClusterLayout {
     private ClusterLayout() {}
@@ -28,6 +28,7 @@ public final class ClusterLayout {
         int basePort = selectBasePort(options);
         int firstStorePort = basePort + options.brokerCount();
         int firstPeerPort = firstStorePort + options.storeCount();
+        int firstStoreHttpPort = firstPeerPort + options.brokerCount();
         Map<String, String> addressByStoreName = new LinkedHashMap<>();
         for (int index = 0; index < options.storeCount(); index++) {
             addressByStoreName.put(ClusterNode.STORE_ROLE + "-" + index, formatAddress(firstStorePort + index));
@@ -60,11 +61,14 @@ public final class ClusterLayout {
         }
         String storeNodes =
                 addressByStoreName.entrySet().stream().map(Object::toString).collect(Collectors.joining(","));
-        addressByStoreName.forEach((name, address) -> {
+        for (int index = 0; index < options.storeCount(); index++) {
+            String name = ClusterNode.STORE_ROLE + "-" + index;
+            String httpAddress = formatAddress(firstStoreHttpPort + index);
             String storeDirectory = directory.resolve(name).toString();
             List<String> command = createCommand(storeJava, directory, ClusterNode.STORE_ROLE, name);
             command.add("--data-dir=" + storeDirectory);
             command.add("--nodes=" + storeNodes);
+            command.add("--http-listen=" + httpAddress);
             command.add("--shards=" + shardCount);
             if (options.storeCount() == 1) command.add("--single-replica");
             addTimeoutOptions(command, options);
@@ -72,12 +76,12 @@ public final class ClusterLayout {
                     name,
                     ClusterNode.STORE_ROLE,
                     0,
-                    null,
-                    address,
+                    httpAddress,
+                    addressByStoreName.get(name),
                     storeDirectory,
                     getLogFile(directory, name),
                     command));
-        });
+        }
         return nodes;
     }
 

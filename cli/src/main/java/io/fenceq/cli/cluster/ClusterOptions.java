@@ -60,7 +60,7 @@ public record ClusterOptions(
     }
 
     private static int getPortCount(int brokerCount, int storeCount) {
-        return 2 * brokerCount + storeCount;
+        return 2 * (brokerCount + storeCount);
     }
 
     private static void checkRange(String name, long value, long minimum, long maximum) {

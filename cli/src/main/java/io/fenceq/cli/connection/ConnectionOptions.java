@@ -56,8 +56,8 @@ public final class ConnectionOptions {
         List<ClusterNode> nodes = readLocalNodes();
         ClusterFile.checkIsRunning(dataDirectory, nodes);
         return nodes.stream()
-                .map(ClusterNode::httpAddress)
-                .filter(Objects::nonNull)
+                .filter(node -> node.role().equals(ClusterNode.BROKER_ROLE))
+                .map(broker -> Objects.requireNonNull(broker.httpAddress()))
                 .toList();
     }
 

@@ -11,13 +11,17 @@ import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.StorageResources;
+import io.fenceq.transport.Addresses;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,6 +89,13 @@ public final class StoreCommand implements Callable<Integer> {
     String listenAddress;
 
     @Option(
+            names = "--http-listen",
+            paramLabel = "HOST:PORT",
+            description = "The address for /healthz, /readyz and /metrics. Without it, the node has no HTTP port.")
+    @Nullable
+    String httpListenAddress;
+
+    @Option(
             names = "--shards",
             paramLabel = "N",
             description = "The number of shards. The same on every node and at every start.")
@@ -133,9 +144,29 @@ public final class StoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         StoreNodeOptions options = createNodeOptions();
         node.logging.configureLogging(options.nodeName());
-        TransportSecurity security = node.loadSecurity(options.listenAddress());
+        TransportSecurity security = node.loadSecurity(Stream.of(options.listenAddress(), httpListenAddress)
+                .filter(Objects::nonNull)
+                .toArray(String[]::new));
         NativeHeapTrimmer.startThread();
-        return node.runner.runNode(onFatalError -> StoreNode.start(options, security, onFatalError, logDisk));
+        return node.runner.runNode(onFatalError -> startNode(options, security, onFatalError));
+    }
+
+    private AutoCloseable startNode(
+            StoreNodeOptions options, TransportSecurity security, Consumer<Throwable> onFatalError) throws IOException {
+        StoreNode storeNode = StoreNode.start(options, security, onFatalError, logDisk);
+        if (httpListenAddress == null) return storeNode;
+        try {
+            var httpServer =
+                    new StoreHttpServer(httpListenAddress, security, new StorePages(storeNode::createReport, security));
+            // The port closes first, so that a node that hands its groups over does not count as ready.
+            return () -> {
+                httpServer.close();
+                storeNode.close();
+            };
+        } catch (IOException | RuntimeException e) {
+            storeNode.close();
+            throw e;
+        }
     }
 
     private StoreNodeOptions createNodeOptions() {
@@ -153,6 +184,7 @@ public final class StoreCommand implements Callable<Integer> {
                 .setCacheBytes((long) cacheMebibytes << 20)
                 .setDiskQuotaBytes((long) diskMebibytes << 20)
                 .setWriteTimeouts(node.timeouts.rate, node.timeouts.timeoutMillis);
+        if (httpListenAddress != null) Addresses.parseAddress(httpListenAddress);
         if (listenAddress != null) options.setListenAddress(listenAddress);
         return options.build();
     }

@@ -35,8 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +51,7 @@ public final class StoreNode implements AutoCloseable {
 
     private static final String STATE_DIRECTORY = "state";
     private static final String RAFT_DIRECTORY = "raft";
+    private static final long REPORT_TIMEOUT_SECONDS = 5;
 
     /** Closed in reverse order of creation. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -56,7 +60,10 @@ public final class StoreNode implements AutoCloseable {
     private final TransportSecurity security;
     private final Consumer<Throwable> onFatalError;
     private final Disk logDisk;
+    private final LongAdder syncCount = new LongAdder();
+    private final LongAdder syncNanos = new LongAdder();
     private volatile int groupCount;
+    private volatile Supplier<CompletableFuture<NodeReport>> reportSupplier = CompletableFuture::new;
 
     private StoreNode(
             StoreNodeOptions options, TransportSecurity security, Consumer<Throwable> onFatalError, Disk logDisk) {
@@ -91,6 +98,11 @@ public final class StoreNode implements AutoCloseable {
             node.close();
             throw e;
         }
+    }
+
+    /** Does not block. The result fails if the node has stopped, or if the thread of a group does not answer in time. */
+    public CompletableFuture<NodeReport> createReport() {
+        return reportSupplier.get().orTimeout(REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Transfers the node's leaderships to its peers, and waits until everything is closed. */
@@ -172,11 +184,11 @@ public final class StoreNode implements AutoCloseable {
                 options.isSingleReplica());
         HealthMonitor health = addResource(new HealthMonitor(options.nodeName(), Integer.MAX_VALUE, security));
         ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
-                consensusOptions,
-                states,
-                eventLoops,
-                this::handleConsensusError,
-                new TimedDisk(logDisk, health::recordSync)));
+                consensusOptions, states, eventLoops, this::handleConsensusError, new TimedDisk(logDisk, nanos -> {
+                    health.recordSync(nanos);
+                    syncCount.increment();
+                    syncNanos.add(nanos);
+                })));
         consensus.setClientEventLoop(eventLoop);
         consensus.setSlowNodeSource(health::getDrainedName);
 
@@ -201,9 +213,20 @@ public final class StoreNode implements AutoCloseable {
         // The leadership transfer needs the connections, so the consensus host closes first.
         resources.remove(consensus);
         addResource(consensus);
+        reportSupplier = () -> server.queryStatus()
+                .thenCombine(
+                        consensus.listUnmetConditions(),
+                        (status, conditions) -> new NodeReport(
+                                status, selectUnmetConditions(host, conditions), syncCount.sum(), syncNanos.sum()));
         if (!options.isKeptWhenSlow()) health.startProbing(new HealthSubject(consensus, eventLoop));
         if (directory.isRecoveryLocked()) LOG.warn("Brokers are refused: {}", StoreServer.RECOVERY_LOCK_REASON);
         if (options.writeTimeouts().rate() > 0) LOG.warn("Fault injection is on: {}", options.writeTimeouts());
+    }
+
+    private static List<String> selectUnmetConditions(StoreHost host, List<String> groupConditions) {
+        if (!host.isInitialized())
+            return List.of("the node has not joined a store; a new one needs `fenceq store init`");
+        return host.isRecoveryLocked() ? List.of(StoreServer.RECOVERY_LOCK_REASON) : groupConditions;
     }
 
     private <T extends AutoCloseable> T addResource(T resource) {

@@ -106,6 +106,10 @@ public final class StoreCluster implements AutoCloseable {
                 StoreNode.start(getOptions(name).build(), TransportSecurity.PLAINTEXT, fatalErrors::add, logDisk));
     }
 
+    StoreNode getNode(String name) {
+        return runningNodes.get(name);
+    }
+
     void stopNode(String name) {
         runningNodes.remove(name).close();
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One process of a local cluster, as cluster.json lists it.
  *
- * @param httpAddress a broker's address for clients
+ * @param httpAddress a broker's address for clients, or a store node's for probes and metrics
  * @param address a store node's address
  * @param command starts the node again
  */

@@ -118,7 +118,7 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
                 .addKeyValue("outcome", failure == null ? "OK" : "FAILED");
     }
 
-    private NodeStatus getStatus() {
+    NodeStatus getStatus() {
         return new NodeStatus(
                 host.getNodeName(),
                 host.getClusterId(),

@@ -7,6 +7,7 @@ import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;
+import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Connection;
 import io.fenceq.transport.ConnectionListener;
@@ -20,6 +21,7 @@ import io.netty.channel.EventLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,11 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     @Override
     public TransportServer.Assignment acceptConnection(Handshake peer) {
         return new TransportServer.Assignment(eventLoop, new ClientListener());
+    }
+
+    /** May be called on any thread. */
+    public CompletableFuture<NodeStatus> queryStatus() {
+        return CompletableFuture.completedFuture(adminHandler).thenApplyAsync(AdminHandler::getStatus, eventLoop);
     }
 
     /** Waits for running reads. Call it after the connections are closed. */

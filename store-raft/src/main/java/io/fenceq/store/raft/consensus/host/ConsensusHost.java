@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,6 +167,18 @@ public final class ConsensusHost<R> implements AutoCloseable {
 
     public boolean leadsAnyGroup() {
         return groups.stream().anyMatch(RaftGroup::isLeader);
+    }
+
+    /** See {@link io.fenceq.store.raft.consensus.status.Readiness}. Completes with one line per group that is not ready. */
+    public CompletableFuture<List<String>> listUnmetConditions() {
+        List<CompletableFuture<String>> conditions =
+                groups.stream().map(RaftGroup::checkReadiness).toList();
+        return CompletableFuture.allOf(conditions.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> IntStream.range(0, conditions.size())
+                        .filter(group -> !conditions.get(group).join().isEmpty())
+                        .mapToObj(group ->
+                                "group " + group + ": " + conditions.get(group).join())
+                        .toList());
     }
 
     /** Returns the group count of the cluster to which {@code directory} belongs, or 0. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.consensus.ChecksumReport;
@@ -38,6 +39,7 @@ import io.fenceq.store.raft.consensus.network.PeerNetwork;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.recovery.Generations;
 import io.fenceq.store.raft.consensus.recovery.Recovery;
+import io.fenceq.store.raft.consensus.status.Readiness;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import io.fenceq.store.raft.consensus.storage.GenerationFile;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
@@ -420,6 +422,19 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     /** Returns the addresses of the members in this replica's log, and during a change also those of the old ones. */
     Map<String, String> getMemberAddresses() {
         return network.getAddresses(files.getAllMembers());
+    }
+
+    /** Completes, on the event loop, with why this replica is not ready, or with an empty string. */
+    CompletableFuture<String> checkReadiness() {
+        return CompletableFuture.completedFuture(null)
+                .thenApplyAsync(
+                        unused -> isHalted
+                                ? "this replica has stopped"
+                                : Readiness.findUnmetCondition(
+                                        context.getNodeName(),
+                                        createStatus().build(),
+                                        Maps.filterKeys(poller.getStatuses(), network::isLinked)),
+                        context.eventLoop());
     }
 
     List<String> getKnownAddresses() {

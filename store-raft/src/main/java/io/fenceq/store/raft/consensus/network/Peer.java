@@ -41,6 +41,7 @@ public final class Peer implements ConnectionListener {
     private @Nullable String closeReason;
     private long nextRequestId;
     private volatile int silentTicks;
+    private int ticksSinceRequest = Integer.MAX_VALUE;
     private boolean hasKeepAlivePermit;
 
     private final PeerProgress progress = new PeerProgress();
@@ -91,6 +92,15 @@ public final class Peer implements ConnectionListener {
         return isConnected && silentTicks <= MAX_RESPONSIVE_SILENT_TICKS;
     }
 
+    /** Returns whether the peer has sent a request, on its own connection to this replica, within the last few ticks. */
+    boolean isSendingRequests() {
+        return ticksSinceRequest <= MAX_RESPONSIVE_SILENT_TICKS;
+    }
+
+    void recordRequest() {
+        ticksSinceRequest = 0;
+    }
+
     /** Returns whether the last connection, or attempt to connect, has failed. */
     boolean isUnreachable() {
         return closeReason != null;
@@ -110,6 +120,7 @@ public final class Peer implements ConnectionListener {
 
     public void maintainConnection() {
         hasKeepAlivePermit = true;
+        if (isSendingRequests()) ticksSinceRequest++;
         if (connection == null) {
             silentTicks = 0;
             connection = network.connect(this);

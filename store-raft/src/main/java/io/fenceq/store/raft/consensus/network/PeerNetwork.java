@@ -170,6 +170,7 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
     public void onBytesReceived(Connection connection) {
         Peer sender = findPeer(connection.getPeer().nodeName());
         if (sender == null || isClosed) return;
+        sender.recordRequest();
         listener.onRequestBytes(sender.getName());
         if (sender.acquireKeepAlivePermit())
             connection.send(
@@ -201,6 +202,7 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
             responder.accept(ErrorResponses.createError("Node " + name + " is not known yet"));
             return;
         }
+        sender.recordRequest();
         sender.recordProgress(request);
         handler.handleRequest(sender, request.message(), responder);
     }
@@ -232,6 +234,12 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
     public boolean isResponsive(String peerName) {
         Peer peer = findPeer(peerName);
         return peer != null && peer.isResponsive();
+    }
+
+    /** Returns whether this replica reaches the peer, and the peer reaches it. */
+    public boolean isLinked(String peerName) {
+        Peer peer = findPeer(peerName);
+        return peer != null && peer.isResponsive() && peer.isSendingRequests();
     }
 
     @Override

@@ -1,0 +1,95 @@
+package io.fenceq.cli.store;
+
+import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
+import io.fenceq.transport.TransportServer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** A store node's HTTP port, on a thread of its own. It answers one request per connection. */
+@SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive as pipeline events.
+final class StoreHttpServer implements AutoCloseable {
+    /** A further connection closes the oldest, so that idle connections cannot make a probe fail. */
+    static final int MAX_CONNECTIONS = 256;
+
+    private static final long CONNECTION_TIMEOUT_SECONDS = 10;
+
+    private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-http");
+    private final Set<Channel> channelsByAge = new LinkedHashSet<>();
+    private final TransportSecurity security;
+    private final StorePages pages;
+
+    /**
+     * Listens on {@code address} (host:port), with TLS if {@code security} has a certificate.
+     *
+     * @throws IOException with a one-line message if the address cannot be bound
+     */
+    StoreHttpServer(String address, TransportSecurity security, StorePages pages) throws IOException {
+        this.security = security;
+        this.pages = pages;
+        try {
+            TransportServer.bindPort(eventLoop, address, this::acceptChannel);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        EventLoops.stopEventLoop(eventLoop);
+    }
+
+    private void acceptChannel(Channel channel) {
+        if (channelsByAge.size() >= MAX_CONNECTIONS) {
+            Channel oldest = channelsByAge.iterator().next();
+            channelsByAge.remove(oldest);
+            oldest.close();
+        }
+        channelsByAge.add(channel);
+        Future<?> timeout = eventLoop.schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(closed -> {
+            timeout.cancel(false);
+            channelsByAge.remove(channel);
+        });
+        if (security.usesTls())
+            channel.pipeline().addLast(security.getCredentials().createHttpsHandler(channel.alloc()));
+        channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<HttpObject> {
+        private boolean hasRequest;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+            if (!(message instanceof HttpRequest request)) return;
+            // The codec keeps the method of each unanswered request, so further ones must not accumulate.
+            if (hasRequest) {
+                context.close();
+                return;
+            }
+            hasRequest = true;
+            pages.renderPage(request, eventLoop).thenAccept(response -> {
+                HttpUtil.setKeepAlive(response, false);
+                context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+            });
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.fenceq.cli.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceq.store.raft.NodeReport;
+import io.fenceq.transport.TransportSecurity;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Answers a store node's probes and scrapes. Each answer needs a report, and so shows that every group's thread runs. */
+record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier, TransportSecurity security) {
+    /** The result never fails. The page is rendered on {@code executor}. */
+    CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor) {
+        if (request.decoderResult().isFailure())
+            return CompletableFuture.completedFuture(createText(HttpResponseStatus.BAD_REQUEST, "malformed request"));
+        Function<NodeReport, FullHttpResponse> renderer = switch (new QueryStringDecoder(request.uri()).rawPath()) {
+            case "/healthz" -> report -> createText(HttpResponseStatus.OK, "ok");
+            case "/readyz" -> StorePages::renderReadiness;
+            case "/metrics" -> this::renderMetrics;
+            default -> null;
+        };
+        if (renderer == null)
+            return CompletableFuture.completedFuture(
+                    createText(HttpResponseStatus.NOT_FOUND, "a store node serves /healthz, /readyz and /metrics"));
+        if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+            FullHttpResponse response =
+                    createText(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be GET or HEAD");
+            response.headers().set(HttpHeaderNames.ALLOW, "GET, HEAD");
+            return CompletableFuture.completedFuture(response);
+        }
+        return reportSupplier
+                .get()
+                .handleAsync(
+                        (report, failure) -> failure == null
+                                ? renderer.apply(report)
+                                : createText(
+                                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                                        "the node is stopping, or one of its threads is stalled"),
+                        executor);
+    }
+
+    private static FullHttpResponse renderReadiness(NodeReport report) {
+        return report.isReady()
+                ? createText(HttpResponseStatus.OK, "ready")
+                : createText(HttpResponseStatus.SERVICE_UNAVAILABLE, String.join("\n", report.unmetConditions()));
+    }
+
+    private FullHttpResponse renderMetrics(NodeReport report) {
+        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+        var output = new ByteArrayOutputStream();
+        try {
+            writer.write(output, StoreMetrics.createSnapshots(report, security));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return createResponse(HttpResponseStatus.OK, writer.getContentType(), output.toByteArray());
+    }
+
+    private static FullHttpResponse createText(HttpResponseStatus status, String text) {
+        return createResponse(status, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return response;
+    }
+}

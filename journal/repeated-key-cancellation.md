@@ -10,8 +10,8 @@
 A second tester (a model) showed that a shorter retention removes that entry. A check of the retention did not suffice: the entry has that of the task's first queue, which may be any queue of the group.
 A third tester (a model) hid the entry with an owner whose clock was an hour behind the command's.
 So the owner now records each cancellation of a current task in a row that expires after 15 minutes of shard time, and reports it as `recentlyCancelled`. The key's own row could not hold it, because it is deleted when the key becomes idle.
-With an owner of 0.4.0, the command still checks the retention of the named queue and the first task's.
+The command no longer reads the history or the retention.
 
 **Cost.** A script that cancels several tasks of one key must name them. One more read for a key's status; one read and one row for a cancellation.
 
-**Test.** `IncompleteCommandTest.cancelsNoSuccessorIfAKeysCancellationIsRepeated` and `cancelsNoSuccessorIfTheHistoryOfAKeysCancellationHasExpired`; `RepairTest.reportsAKeysCancellationFor15MinutesWhateverTheRetention`.
+**Test.** `IncompleteCommandTest.cancelsNoSuccessorIfAKeysCancellationIsRepeated`; `RepairTest.reportsAKeysCancellationFor15MinutesWhateverTheRetention`.

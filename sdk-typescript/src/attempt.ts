@@ -54,8 +54,7 @@ export class Attempt {
     private readonly session: WorkerSession,
     readonly stream: WorkerStream,
     /** The key in the session's map of attempts. */
-    public key: string,
-    readonly queueId: number,
+    readonly key: string,
     private receipt: string,
   ) {}
 
@@ -278,9 +277,6 @@ export class Attempt {
       this.scheduleRetry(call, () => this.sendExtension());
     } else if (!problem || problem.retryable) {
       this.scheduleRetry(call, () => this.send(call.request));
-    } else if (call.request.releaseTask?.undelivered && problem.code === "INVALID_ARGUMENT") {
-      // A broker of 0.4.0 refuses `ReleaseTaskRequest.undelivered`.
-      this.report(createRelease());
     } else if (call.request.completeTask?.nextStep && problem.code !== "STALE_ATTEMPT") {
       const error = `the next step was refused: ${problem.code}: ${problem.detail}`;
       this.session.warn(`${this.key} failed, because ${error}`);

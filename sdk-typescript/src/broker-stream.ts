@@ -45,8 +45,6 @@ export class BrokerStream {
   private hasIncompleteFrame = false;
   private hasTaskSinceLastTick = false;
   private lastRequestId = 0;
-  /** A broker of 0.4.0 refuses `Request.callOrder`. */
-  private acceptsCallOrder = false;
 
   constructor(
     readonly address: string,
@@ -64,7 +62,6 @@ export class BrokerStream {
         this.hasIncompleteFrame = false;
         this.hasTaskSinceLastTick ||= frame.tasks.length > 0;
         this.incarnation ??= frame.broker?.incarnation;
-        this.acceptsCallOrder ||= frame.clusterId !== undefined;
         this.isSlow = frame.slow ?? this.isSlow;
         listener.onFrame(frame);
       },
@@ -111,7 +108,7 @@ export class BrokerStream {
         continue;
       }
       this.exchangesById.set(++this.lastRequestId, { exchange, frameBytes, waitedMillis: 0 });
-      const callOrder = this.acceptsCallOrder ? exchange.getCallOrder?.(nowMillis) : undefined;
+      const callOrder = exchange.getCallOrder?.(nowMillis);
       frame.requests.push({ callOrder, ...exchange.request, id: this.lastRequestId });
     }
   }

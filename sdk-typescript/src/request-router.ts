@@ -92,9 +92,9 @@ export class RequestRouter {
     // The broker measures the delay of later frames against the first one.
     let mustSendFirstFrame = false;
     const connection: BrokerConnection = new BrokerConnection(this.settings, this.openLink, {
-      onStreamReady: ({ broker, clusterId = this.clusterId }) => {
+      onStreamReady: ({ clusterId }) => {
         mustSendFirstFrame = true;
-        mustRequestHints = broker !== undefined && this.settings.directRouting;
+        mustRequestHints = this.settings.directRouting;
         if (this.clusterId !== undefined && this.clusterId !== clusterId) this.onClusterChanged();
         this.clusterId = clusterId;
       },

@@ -113,7 +113,7 @@ export class WorkerSession {
 
   private claimTasks(): void {
     for (const attempt of this.unclaimedAttempts) {
-      const usedSlotCount = this.heldTaskCount + this.streams.countRecallableCredits();
+      const usedSlotCount = this.heldTaskCount + this.streams.unusedCredits;
       if (this.isStopping) attempt.release();
       else if (usedSlotCount < this.settings.concurrency) attempt.confirmLease();
       else return;
@@ -162,20 +162,11 @@ export class WorkerSession {
     return Math.min(freeSlotCount, this.countAttemptCapacity());
   }
 
-  /**
-   * Returns undefined if the worker holds the attempt already, or if its queue was deleted. Keys omit the queue ID,
-   * because during an upgrade from version 0.1.0 one attempt can arrive both with and without it.
-   */
+  /** Returns undefined if the worker holds the attempt already. A queue that is created again can repeat task IDs. */
   private addAttempt(stream: WorkerStream, lease: LeaseNotice): Attempt | undefined {
-    const key = `${lease.queue}/${lease.partition}/${lease.taskId}/${lease.attempt}`;
-    const held = this.attemptsByKey.get(key);
-    if (held) {
-      if (held.queueId === 0 || lease.queueId <= held.queueId) return undefined;
-      // The held attempt belongs to a deleted queue. It keeps its slot until it ends.
-      held.key = `${key}/${held.queueId}`;
-      this.attemptsByKey.set(held.key, held);
-    }
-    const attempt = new Attempt(this, stream, key, lease.queueId, lease.receipt);
+    const key = `${lease.queue}/${lease.queueId}/${lease.partition}/${lease.taskId}/${lease.attempt}`;
+    if (this.attemptsByKey.has(key)) return undefined;
+    const attempt = new Attempt(this, stream, key, lease.receipt);
     this.attemptsByKey.set(key, attempt);
     stream.attemptCount++;
     return attempt;

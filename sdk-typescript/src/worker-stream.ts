@@ -35,7 +35,6 @@ export class WorkerStream implements StreamObserver {
   /** How many of the worker's ended sessions the current stream has been told. */
   private reportedSessionCount = 0;
   private hasSubscribed = false;
-  private isBrokerIdentified = false;
   private recoveryEndMillis = -Infinity;
   private lastFrameMillis = 0;
   /**
@@ -83,9 +82,8 @@ export class WorkerStream implements StreamObserver {
     return this.isStopping && !this.mayReceivePush() && this.attemptCount === 0 && !this.isRecovering();
   }
 
-  onStreamReady(firstFrame: ServerFrame): void {
+  onStreamReady(): void {
     this.hasConnected = true;
-    this.isBrokerIdentified = firstFrame.broker !== undefined;
     this.streams.distributeSlots();
     this.session.listener.onConnected();
   }
@@ -134,9 +132,7 @@ export class WorkerStream implements StreamObserver {
       frame.unsubscribe = true;
     }
     if (this.isCreditLimitOutdated()) frame.maxCredits = this.creditLimit = this.computeCreditLimit();
-    if (this.isBrokerIdentified) {
-      this.reportedSessionCount = this.streams.addEndedSessions(this, frame, this.reportedSessionCount);
-    }
+    this.reportedSessionCount = this.streams.addEndedSessions(this, frame, this.reportedSessionCount);
     frame.credits = Math.max(0, this.countGrantableCredits());
     this.addUnusedCredits(frame.credits);
     const isNeeded =
@@ -158,19 +154,18 @@ export class WorkerStream implements StreamObserver {
   }
 
   private createSubscription(): Subscription {
-    const { sessionId, isBrokerIdentified } = this;
     const { workerId, leaseMillis, concurrency } = this.session.settings;
     const routing = { slotCount: concurrency, preferredBroker: this.connection.preferredBroker.configuredName };
     return {
       queues: this.streams.queues,
-      sessionId,
+      sessionId: this.sessionId,
       resumed: this.hasSubscribed,
       workerId,
       leaseMillis,
-      heartbeatMillis: isBrokerIdentified ? HEARTBEAT_MILLIS : undefined,
-      defersCompletionResponses: isBrokerIdentified,
-      omitIdempotencyKey: isBrokerIdentified,
-      routing: isBrokerIdentified && this.streams.clientSettings.directRouting ? routing : undefined,
+      heartbeatMillis: HEARTBEAT_MILLIS,
+      defersCompletionResponses: true,
+      omitIdempotencyKey: true,
+      routing: this.streams.clientSettings.directRouting ? routing : undefined,
     };
   }
 
@@ -186,16 +181,11 @@ export class WorkerStream implements StreamObserver {
   }
 
   private isCreditLimitOutdated(): boolean {
-    return this.isBrokerIdentified && !this.isStopping && this.creditLimit !== this.computeCreditLimit();
+    return !this.isStopping && this.creditLimit !== this.computeCreditLimit();
   }
 
   private computeCreditLimit(): number {
     return this.session.hasUnclaimedAttempts() ? 0 : this.slotCount;
-  }
-
-  /** Brokers before 0.4.0 give no credits back. */
-  countRecallableCredits(): number {
-    return this.isBrokerIdentified ? this.unusedCredits : 0;
   }
 
   private isHeartbeatDue(): boolean {

@@ -58,10 +58,6 @@ export class WorkerStreams {
     this.distributeSlots();
   }
 
-  countRecallableCredits(): number {
-    return [...this.streams].reduce((sum, stream) => sum + stream.countRecallableCredits(), 0);
-  }
-
   distributeSlots(): void {
     const availableStreams = [...this.streams].filter((stream) => stream.isAvailable());
     for (const stream of this.streams) {

@@ -9,6 +9,7 @@ import { createManualClock, ScriptedBrokers } from "./scripted-brokers.js";
 
 const SETTINGS = resolveClientOptions({ addresses: ["a:1", "b:1"], onWarning() {} });
 const NOTICE_FRAME = { leaseNotices: [{ queue: "q", taskId: "1", attempt: 1, receipt: "r1" }] };
+const NOTICE_WITH_CREDITS_FRAME = { ...NOTICE_FRAME, returnedCredits: 16 };
 
 function createProducer(context) {
   const brokers = new ScriptedBrokers(createManualClock(context));
@@ -118,7 +119,7 @@ test("the oldest enqueues are confirmed before their timeout after an outage", a
 
 test("a worker keeps its stream and its claim while the bytes of a large frame arrive", async (context) => {
   const { brokers, stream } = await startWorker(context);
-  stream.deliver(NOTICE_FRAME);
+  stream.deliver(NOTICE_WITH_CREDITS_FRAME);
   stream.isSilent = true;
   for (let count = 0; count < 100; count++) {
     stream.listener.onBytesReceived();
@@ -129,7 +130,7 @@ test("a worker keeps its stream and its claim while the bytes of a large frame a
 
 test("a task whose claims never return is released", async (context) => {
   let { brokers, stream } = await startWorker(context);
-  stream.deliver(NOTICE_FRAME);
+  stream.deliver(NOTICE_WITH_CREDITS_FRAME);
   for (let count = 0; count < 3; count++) {
     await brokers.advanceTime();
     assert.ok(stream.requests[0].extendLease.returnTask);
@@ -137,11 +138,6 @@ test("a task whose claims never return is released", async (context) => {
     stream = await waitForStream(brokers);
   }
   assert.ok(stream.requests[0].releaseTask.undelivered);
-
-  // The answer of a broker of 0.4.0.
-  stream.respond(stream.requests[0], { problem: { code: "INVALID_ARGUMENT", detail: "", retryable: false } });
-  await brokers.advanceTime();
-  assert.ok(!stream.requests[1].releaseTask.undelivered);
 });
 
 for (const { outageMillis, noticeDelayMillis, isSecondLoss } of [
@@ -340,12 +336,4 @@ test("a key whose repeat precedes a data loss requires a resume", async (context
   void enqueueTask("refund");
   await brokers.advanceTime();
   assert.equal(stream.requests[2].callOrder, undefined);
-});
-
-test("a broker of an earlier release gets no callOrder", async (context) => {
-  const { brokers, stream, enqueueTask } = await failRefund(context, {});
-  void enqueueTask("refund");
-  await brokers.advanceTime();
-
-  assert.equal(stream.requests[1].callOrder, undefined);
 });

@@ -35,8 +35,3 @@ async function pushEqualTaskIds(context, queueIds) {
 test("runs the attempt of a re-created queue while the outcome of an equal ID is unconfirmed", async (context) => {
   assert.deepEqual(await pushEqualTaskIds(context, [7, 8, 8, 7]), ["queue-7", "queue-8"]);
 });
-
-test("recognizes an attempt that arrives with and without its queue ID", async (context) => {
-  assert.deepEqual(await pushEqualTaskIds(context, [0, 7]), ["queue-0"]);
-  assert.deepEqual(await pushEqualTaskIds(context, [7, 0]), ["queue-7"]);
-});

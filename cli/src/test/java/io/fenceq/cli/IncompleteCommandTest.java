@@ -13,7 +13,6 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
-import io.fenceq.protocol.v1.ListKeyHistoryResponse;
 import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.QueueSettings;
@@ -23,7 +22,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SearchTasksResponse;
 import io.fenceq.protocol.v1.ServerFrame;
-import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.Mutations;
 import io.grpc.Server;
@@ -77,50 +75,17 @@ class IncompleteCommandTest {
     void cancelsNoSuccessorIfAKeysCancellationIsRepeated() throws IOException {
         var key = OrderingKey.newBuilder()
                 .setCurrentTask(TaskStatus.newBuilder().setQueue("q").setTaskKey("payout-1"));
-        var history = ListKeyHistoryResponse.newBuilder();
-        var queue = Queue.newBuilder();
+        var repairCount = new AtomicInteger();
         Function<Request, Response.Builder> broker = request -> {
             if (request.hasGetOrderingKey()) return Response.newBuilder().setGetOrderingKey(key);
-            if (request.hasGetQueue()) return Response.newBuilder().setGetQueue(queue);
-            if (request.hasListKeyHistory()) return Response.newBuilder().setListKeyHistory(history);
-            history.addEntriesBuilder()
-                    .setTaskKey(request.getRepairTask().getTaskKey())
-                    .setState(TaskState.CANCELLED);
-            key.getCurrentTaskBuilder().setTaskKey("payout-2");
+            repairCount.incrementAndGet();
+            key.setRecentlyCancelled(true).getCurrentTaskBuilder().setTaskKey("payout-2");
             return Problems.createResponse(ErrorCode.OUTCOME_UNKNOWN, "").toBuilder();
         };
 
-        queue.getSettingsBuilder().setTaskKeyRetentionMillis(10_000);
-        assertEquals(4, runCommand(broker, "key cancel q account --successors release --yes"));
-        assertEquals(0, history.getEntriesCount());
-        errors.getBuffer().setLength(0);
-
-        queue.getSettingsBuilder().setTaskKeyRetentionMillis(900_000);
         assertEquals(7, runCommand(broker, "key cancel q account --successors release --yes"));
         assertTrue(errors.toString().contains("taskKey=payout-1 of queue=q"), errors.toString());
         assertEquals(4, runCommand(broker, "key cancel q account --successors release --yes"));
-        assertEquals(1, history.getEntriesCount());
-    }
-
-    @Test
-    void cancelsNoSuccessorIfTheHistoryOfAKeysCancellationHasExpired() throws IOException {
-        var repairCount = new AtomicInteger();
-        Function<Request, Response.Builder> broker = request -> {
-            Response.Builder response = Response.newBuilder();
-            if (request.hasRepairTask()) response.getRepairTaskBuilder().setTaskId(repairCount.incrementAndGet());
-            if (request.hasListKeyHistory()) response.getListKeyHistoryBuilder();
-            if (request.hasGetQueue())
-                response.getGetQueueBuilder().getSettingsBuilder().setTaskKeyRetentionMillis(900_000);
-            if (request.hasGetOrderingKey()) {
-                response.getGetOrderingKeyBuilder()
-                        .setCurrentTask(TaskStatus.newBuilder().setQueue("q").setTaskKey("payout-" + repairCount))
-                        .setRecentlyCancelled(repairCount.get() > 0);
-            }
-            return response;
-        };
-
-        for (int expectedStatus : new int[] {0, 4})
-            assertEquals(expectedStatus, runCommand(broker, "key cancel q account --successors release --yes"));
         assertEquals(1, repairCount.get());
     }
 

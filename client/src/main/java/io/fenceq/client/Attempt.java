@@ -46,9 +46,6 @@ final class Attempt {
     final AttemptId id;
     final WorkerStream stream;
 
-    /** The key in the session's map of attempts. */
-    AttemptId key;
-
     /** Until then the attempt keeps its slot, so that another stream is not leased a task beyond the worker's slots. */
     boolean isOutcomeSent;
 
@@ -79,7 +76,6 @@ final class Attempt {
         this.session = session;
         this.stream = stream;
         this.id = id;
-        this.key = id.withoutQueueId();
         this.receipt = receipt;
     }
 
@@ -259,9 +255,6 @@ final class Attempt {
             String error = "the next step was refused: " + problem.getCode() + ": " + problem.getDetail();
             logger.warn("{} failed, because {}", id, error);
             report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
-        } else if (call.request.getReleaseTask().getUndelivered() && problem.getCode() == ErrorCode.INVALID_ARGUMENT) {
-            // A broker of 0.4.0 refuses ReleaseTaskRequest.undelivered.
-            report(Request.newBuilder().setReleaseTask(ReleaseTaskRequest.newBuilder()));
         } else {
             handleRejection(problem);
         }

@@ -6,7 +6,7 @@ import io.fenceq.protocol.v1.LeasedTask;
 /**
  * Identifies one attempt of one task in a cluster.
  *
- * @param queueId distinguishes a queue from a deleted one with the same name; 0 from a broker of version 0.1.0
+ * @param queueId distinguishes a queue from a deleted one with the same name
  */
 public record AttemptId(String queue, long queueId, int partition, long taskId, int attempt) {
     public static AttemptId of(LeasedTask task) {
@@ -17,9 +17,5 @@ public record AttemptId(String queue, long queueId, int partition, long taskId, 
     static AttemptId of(LeaseNotice notice) {
         return new AttemptId(
                 notice.getQueue(), notice.getQueueId(), notice.getPartition(), notice.getTaskId(), notice.getAttempt());
-    }
-
-    AttemptId withoutQueueId() {
-        return new AttemptId(queue, 0, partition, taskId, attempt);
     }
 }

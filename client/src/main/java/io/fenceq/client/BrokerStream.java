@@ -24,7 +24,6 @@ final class BrokerStream implements LinkListener<ServerFrame> {
     private boolean hasTaskSinceLastTick;
     private long incarnation;
     private boolean isSlow;
-    private boolean acceptsCallOrder;
     private int silentTickCount;
 
     /** Ticks since the first retryable problem that no other response followed, or -1. */
@@ -55,7 +54,6 @@ final class BrokerStream implements LinkListener<ServerFrame> {
         hasIncompleteFrame = false;
         hasTaskSinceLastTick |= frame.getTasksCount() > 0;
         if (frame.hasBroker()) incarnation = frame.getBroker().getIncarnation();
-        acceptsCallOrder |= frame.hasClusterId();
         if (frame.hasSlow()) isSlow = frame.getSlow();
         connection.handleFrame(this, frame);
     }
@@ -127,11 +125,6 @@ final class BrokerStream implements LinkListener<ServerFrame> {
     /** Returns whether the broker advises its clients to use another. */
     boolean isSlow() {
         return isSlow;
-    }
-
-    /** A broker of 0.4.0 refuses {@code Request.call_order}. */
-    boolean acceptsCallOrder() {
-        return acceptsCallOrder;
     }
 
     /** Returns 0 unless the broker has identified itself. */

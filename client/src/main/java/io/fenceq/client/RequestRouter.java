@@ -115,8 +115,7 @@ final class RequestRouter {
         @Override
         public void onStreamReady(ServerFrame firstFrame) {
             mustSendFirstFrame = true;
-            mustRequestHints = firstFrame.hasBroker() && options.usesDirectRouting();
-            if (!firstFrame.hasClusterId()) return;
+            mustRequestHints = options.usesDirectRouting();
             if (clusterId != null && clusterId != firstFrame.getClusterId()) onClusterChanged.run();
             clusterId = firstFrame.getClusterId();
         }

@@ -110,10 +110,10 @@ final class RetryingCaller {
         }
 
         @Override
-        void prepareRequest(BrokerStream stream, long nowMillis) {
+        void prepareRequest(long nowMillis) {
             if (position == null) return;
             long ageMillis = nowMillis - position.firstCallMillis;
-            if (stream.acceptsCallOrder() && ageMillis >= MIN_SENT_AGE_MILLIS) {
+            if (ageMillis >= MIN_SENT_AGE_MILLIS) {
                 request.setCallOrder(
                         CallOrder.newBuilder().setAgeMillis(ageMillis).setRepeat(position.hasEndedFirstCall()));
             } else {

@@ -33,7 +33,7 @@ public final class WorkerSession {
 
     private final AsyncTaskHandler handler;
     private final WorkerStreams streams;
-    private final Map<AttemptId, Attempt> attemptsByKey = new LinkedHashMap<>();
+    private final Map<AttemptId, Attempt> attemptsById = new LinkedHashMap<>();
     private final ArrayDeque<Attempt> slotQueue = new ArrayDeque<>();
     private final Set<Attempt> unclaimedAttempts = new LinkedHashSet<>(0);
     private final CompletableFuture<Void> firstConnection = new CompletableFuture<>();
@@ -85,7 +85,7 @@ public final class WorkerSession {
         if (isStopping) return;
         isStopping = true;
         environment.schedule(options.getShutdownTimeout().toMillis(), this::abort);
-        for (Attempt attempt : List.copyOf(attemptsByKey.values())) {
+        for (Attempt attempt : List.copyOf(attemptsById.values())) {
             if (attempt.getState() == Attempt.State.CONFIRMING) attempt.release();
         }
         startHandlers();
@@ -111,7 +111,7 @@ public final class WorkerSession {
         isTerminated = true;
         isStopping = true;
         streams.close();
-        List.copyOf(attemptsByKey.values()).forEach(Attempt::abandon);
+        List.copyOf(attemptsById.values()).forEach(Attempt::abandon);
         if (failure == null) {
             firstConnection.cancel(false);
             termination.complete(null);
@@ -133,7 +133,7 @@ public final class WorkerSession {
             case AWAITING_SLOT -> slotQueue.add(attempt);
             case RUNNING -> runningCount++;
             case FINISHED -> {
-                attemptsByKey.remove(attempt.key);
+                attemptsById.remove(attempt.id);
                 attempt.stream.attemptCount--;
                 attempt.stream.offerCredits();
                 streams.removeIfFinished(attempt.stream);
@@ -169,8 +169,7 @@ public final class WorkerSession {
         while (hasUnclaimedAttempts()) {
             Attempt attempt = unclaimedAttempts.iterator().next();
             if (isStopping) attempt.release();
-            else if (heldTaskCount + streams.countRecallableCredits() < options.getConcurrency())
-                attempt.confirmLease();
+            else if (heldTaskCount + streams.unusedCredits < options.getConcurrency()) attempt.confirmLease();
             else return;
         }
     }
@@ -197,7 +196,7 @@ public final class WorkerSession {
         timerMillis = Long.MAX_VALUE;
         long nowMillis = environment.getTimeMillis();
         long nextMillis = Long.MAX_VALUE;
-        for (Attempt attempt : List.copyOf(attemptsByKey.values())) {
+        for (Attempt attempt : List.copyOf(attemptsById.values())) {
             attempt.runTimer(nowMillis);
             nextMillis = Math.min(nextMillis, attempt.getTimerMillis());
         }
@@ -205,26 +204,16 @@ public final class WorkerSession {
     }
 
     private int countAttemptCapacity() {
-        return 2 * options.getConcurrency() + MAX_EXTRA_ATTEMPTS - attemptsByKey.size();
+        return 2 * options.getConcurrency() + MAX_EXTRA_ATTEMPTS - attemptsById.size();
     }
 
     int countFreeSlots() {
-        return Math.min(options.getConcurrency() - (attemptsByKey.size() - reportingCount), countAttemptCapacity());
+        return Math.min(options.getConcurrency() - (attemptsById.size() - reportingCount), countAttemptCapacity());
     }
 
-    /**
-     * Returns false if the worker holds the attempt already, or if its queue was deleted. Keys omit the queue ID, because
-     * during an upgrade from version 0.1.0 one attempt can arrive both with and without it.
-     */
+    /** Returns false if the worker holds the attempt already. */
     private boolean addAttempt(Attempt attempt) {
-        Attempt held = attemptsByKey.putIfAbsent(attempt.key, attempt);
-        if (held != null) {
-            if (held.id.queueId() == 0 || attempt.id.queueId() <= held.id.queueId()) return false;
-            // The held attempt belongs to a deleted queue. It keeps its slot until it ends.
-            held.key = held.id;
-            attemptsByKey.put(held.key, held);
-            attemptsByKey.put(attempt.key, attempt);
-        }
+        if (attemptsById.putIfAbsent(attempt.id, attempt) != null) return false;
         attempt.stream.attemptCount++;
         return true;
     }

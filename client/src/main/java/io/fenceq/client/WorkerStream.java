@@ -55,7 +55,6 @@ final class WorkerStream implements BrokerConnection.Observer {
 
     private boolean hasConnected;
     private boolean hasSubscribed;
-    private boolean isBrokerIdentified;
     private boolean isStopping;
     private long recoveryEndMillis = Long.MIN_VALUE;
     private long lastFrameMillis;
@@ -121,7 +120,6 @@ final class WorkerStream implements BrokerConnection.Observer {
     @Override
     public void onStreamReady(ServerFrame firstFrame) {
         hasConnected = true;
-        isBrokerIdentified = firstFrame.hasBroker();
         streams.distributeSlots();
         session.recordConnection();
     }
@@ -180,7 +178,7 @@ final class WorkerStream implements BrokerConnection.Observer {
             creditLimit = computeCreditLimit();
             frame.setMaxCredits(creditLimit);
         }
-        if (isBrokerIdentified) reportedSessionCount = streams.addEndedSessions(this, frame, reportedSessionCount);
+        reportedSessionCount = streams.addEndedSessions(this, frame, reportedSessionCount);
         int credits = Math.max(0, countGrantableCredits());
         addUnusedCredits(credits);
         long nowMillis = session.environment.getTimeMillis();
@@ -207,7 +205,6 @@ final class WorkerStream implements BrokerConnection.Observer {
     private Subscription.Builder createSubscription() {
         Subscription.Builder subscription =
                 streams.subscription.toBuilder().setSessionId(sessionId).setResumed(hasSubscribed);
-        if (!isBrokerIdentified) return subscription;
         if (streams.clientOptions.usesDirectRouting()) {
             subscription.setRouting(WorkerRouting.newBuilder()
                     .setSlotCount(session.options.getConcurrency())
@@ -231,16 +228,11 @@ final class WorkerStream implements BrokerConnection.Observer {
     }
 
     private boolean isCreditLimitOutdated() {
-        return isBrokerIdentified && !isStopping && creditLimit != computeCreditLimit();
+        return !isStopping && creditLimit != computeCreditLimit();
     }
 
     private int computeCreditLimit() {
         return session.hasUnclaimedAttempts() ? 0 : slotCount;
-    }
-
-    /** Brokers before 0.4.0 give no credits back. */
-    int countRecallableCredits() {
-        return isBrokerIdentified ? unusedCredits : 0;
     }
 
     private boolean mayReceivePush() {

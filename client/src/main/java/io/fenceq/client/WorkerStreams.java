@@ -51,10 +51,6 @@ final class WorkerStreams {
         streams.forEach(stream -> stream.connection.close());
     }
 
-    int countRecallableCredits() {
-        return streams.stream().mapToInt(WorkerStream::countRecallableCredits).sum();
-    }
-
     long createRequestId() {
         return ++lastRequestId;
     }

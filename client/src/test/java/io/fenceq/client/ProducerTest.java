@@ -270,19 +270,6 @@ class ProducerTest {
         assertFalse(takeEnqueue("refund").hasCallOrder());
     }
 
-    @Test
-    void sendsNoCallOrderToBrokerOfEarlierRelease() {
-        failRefundAndDisconnect();
-        getStream().deliver(ServerFrame.newBuilder().setClusterId(1));
-        environment.advance(200);
-        enqueue("q", "refund", "k");
-        assertTrue(takeEnqueue("refund").hasCallOrder());
-        getStream().disconnect();
-        getStream().deliver(ServerFrame.newBuilder());
-
-        assertFalse(takeEnqueue("refund").hasCallOrder());
-    }
-
     /** The cluster with ID 1 confirms "charge" and refuses "refund". */
     private void failRefundAndDisconnect() {
         environment.areNewStreamsSilent = true;

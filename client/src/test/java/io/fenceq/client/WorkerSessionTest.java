@@ -222,14 +222,12 @@ class WorkerSessionTest {
     @Test
     void claimsLostHandOutAndRepaysItsSlotWithWithheldCredit() {
         sendNotice(1);
+        returnCredit();
         acceptClaim(1);
-        push(2);
         assertEquals(1, calls.size());
+        assertEquals(1, getStream().countCredits());
 
         finishHandler(0);
-        assertEquals(2, calls.size());
-        assertEquals(1, getStream().countCredits());
-        finishHandler(1);
         assertEquals(2, getStream().countCredits());
     }
 
@@ -257,19 +255,6 @@ class WorkerSessionTest {
                         .filter(Request::hasReleaseTask)
                         .map(request -> request.getReleaseTask().getReceipt())
                         .toList());
-    }
-
-    @Test
-    void repeatsReleaseWithoutFieldThatEarlierBrokerRefuses() {
-        getStream();
-        session.shutdown();
-        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(2)));
-
-        getStream().refuse(getStream().takeRequest(), ErrorCode.INVALID_ARGUMENT);
-
-        assertEquals(
-                ReleaseTaskRequest.newBuilder().setReceipt("r2").build(),
-                getStream().takeRequest().getReleaseTask());
     }
 
     @Test
@@ -413,6 +398,7 @@ class WorkerSessionTest {
     @Test
     void keepsStreamAndClaimWhileBytesOfLargeFrameArrive() {
         sendNotice(1);
+        returnCredit();
         ScriptedStream stream = getStream();
         stream.isSilent = true;
         for (int count = 0; count < 100; count++) {
@@ -446,6 +432,7 @@ class WorkerSessionTest {
     @Test
     void releasesTaskWhoseClaimsNeverReturn() {
         sendNotice(1);
+        returnCredit();
         for (int count = 0; count < 3; count++) {
             assertTrue(getStream().takeRequest().getExtendLease().getReturnTask());
             getStream().disconnect();
@@ -468,20 +455,6 @@ class WorkerSessionTest {
         assertEquals(
                 List.of(7L, 8L),
                 calls.stream().map(call -> call.task().attemptId().queueId()).toList());
-    }
-
-    @Test
-    void recognizesAttemptThatArrivesWithAndWithoutQueueId() {
-        push(1);
-        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(1).setQueueId(7)));
-        finishHandler(0);
-        getStream().deliver(ServerFrame.newBuilder().addTasks(createTask(2).setQueueId(7)));
-        push(2);
-        finishHandler(1);
-
-        assertEquals(
-                List.of(1L, 2L),
-                calls.stream().map(call -> call.task().taskId()).toList());
     }
 
     @Test
@@ -529,6 +502,10 @@ class WorkerSessionTest {
                                 .setTaskId(taskId)
                                 .setAttempt(1)
                                 .setReceipt("r" + taskId)));
+    }
+
+    private void returnCredit() {
+        getStream().deliver(ServerFrame.newBuilder().setReturnedCredits(1));
     }
 
     private void acceptClaim(long taskId) {

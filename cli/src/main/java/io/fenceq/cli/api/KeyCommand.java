@@ -3,21 +3,14 @@ package io.fenceq.cli.api;
 import io.fenceq.cli.output.ExitStatus;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.cli.output.TaskView;
-import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
-import io.fenceq.protocol.v1.GetQueueRequest;
-import io.fenceq.protocol.v1.KeyHistoryEntry;
-import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.RepairAction;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -112,60 +105,18 @@ public final class KeyCommand {
 
     @Command(name = "cancel", description = "Finish the key's first task without running it.")
     static final class CancelCommand extends KeyRepairCommand {
-        private static final Duration REPEAT_WINDOW = Duration.ofMinutes(15);
-
         @Mixin
         RepairOptions.Successors successors = new RepairOptions.Successors();
 
         /** Without a question that names the task, a repeat of the command would cancel a successor that it has released. */
         @Override
         boolean checkSelection(OrderingKey key) {
-            if (!options.confirmation.isGiven || options.isDryRun) return true;
+            if (!options.confirmation.isGiven || options.isDryRun || !key.getRecentlyCancelled()) return true;
             TaskStatus task = key.getCurrentTask();
-            if (key.getRecentlyCancelled()) {
-                printRefusal("a task of orderingKey=" + orderingKey + " has already been cancelled", task);
-                return false;
-            }
-            if (!key.hasRecentlyCancelled()
-                    && !Stream.of(queue, task.getQueue()).distinct().allMatch(name -> checkRetention(name, task)))
-                return false;
-            var query = ListKeyHistoryRequest.newBuilder()
-                    .setQueue(queue)
-                    .setOrderingKey(orderingKey)
-                    .setFromTime(System.currentTimeMillis() - REPEAT_WINDOW.toMillis())
-                    .setPageSize(ListingCommand.MAX_PAGE_SIZE);
-            do {
-                var page = sendRequest(Request.newBuilder().setListKeyHistory(query))
-                        .getListKeyHistory();
-                for (KeyHistoryEntry entry : page.getEntriesList()) {
-                    if (entry.getState() != TaskState.CANCELLED) continue;
-                    printRefusal("taskKey=" + entry.getTaskKey() + " has already been cancelled", task);
-                    return false;
-                }
-                query.setPageToken(page.getNextPageToken());
-            } while (!query.getPageToken().isEmpty());
-            return true;
-        }
-
-        /** An owner of 0.4.0 has only the key's history, which ends with the retention and may not show an earlier run. */
-        private boolean checkRetention(String queueName, TaskStatus task) {
-            long retentionMillis = sendRequest(Request.newBuilder()
-                            .setGetQueue(GetQueueRequest.newBuilder().setQueue(queueName)))
-                    .getGetQueue()
-                    .getSettings()
-                    .getTaskKeyRetentionMillis();
-            if (retentionMillis == QueueDefaults.RETAIN_FOREVER || retentionMillis >= REPEAT_WINDOW.toMillis())
-                return true;
-            printRefusal(
-                    "queue=" + queueName + " has taskKeyRetentionMillis=" + retentionMillis
-                            + ", which is too short to detect a repeat of this command",
-                    task);
-            return false;
-        }
-
-        private void printRefusal(String reason, TaskStatus task) {
-            printNote(Failures.ERROR_PREFIX + reason + ". To cancel taskKey=" + task.getTaskKey() + " of queue="
+            printNote(Failures.ERROR_PREFIX + "a task of orderingKey=" + orderingKey
+                    + " has already been cancelled. To cancel taskKey=" + task.getTaskKey() + " of queue="
                     + task.getQueue() + ", use `task cancel`.");
+            return false;
         }
 
         @Override

@@ -33,6 +33,10 @@ public final class ClientResources implements AutoCloseable {
      */
     private static final long TASK_QUANTUM_MILLIS = 1;
 
+    static {
+        FrameLogFilter.install();
+    }
+
     private final EventLoopGroup eventLoops;
 
     /** The workers' slots limit the number of these threads. */

@@ -8,6 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.net.HostAndPort;
@@ -41,6 +45,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -53,6 +58,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** Real processes with TLS on every port, at the most verbose log level. */
 @ExtendWith(NodeClassArchive.class)
@@ -220,6 +226,41 @@ class SecureClusterTest {
                 .strip()
                 .replaceFirst(".*\\.", "");
         assertFalse(output.indexOf("hunter2") >= 0 || output.indexOf(secret) >= 0, output.toString());
+    }
+
+    @Test
+    void javaSdkLogsNoPayloadHeaderOrTokenAtAnyLevel() throws Exception {
+        var root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+        var log = new StringBuffer();
+        var appender = new AppenderBase<ILoggingEvent>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                log.append(event.getLoggerName() + " " + event.getFormattedMessage() + "\n");
+            }
+        };
+        appender.start();
+        root.addAppender(appender);
+        Level previousLevel = root.getLevel();
+        root.setLevel(Level.TRACE);
+        BlockingQueue<String> taskKeys = new LinkedBlockingQueue<>();
+        try (FenceqClient client = connect(adminSecurity)) {
+            client.createQueue("q", "g");
+            client.enqueueTask("q", TaskRequest.of("t", "hunter2").withHeader("h", "hunter2"));
+            try (var worker =
+                    client.startWorker("q", WorkerOptions.getDefaults(), task -> taskKeys.add(task.taskKey()))) {
+                worker.whenConnected().get(TIMEOUT.toSeconds(), SECONDS);
+                assertEquals("t", taskKeys.poll(TIMEOUT.toSeconds(), SECONDS));
+            }
+        } finally {
+            root.setLevel(previousLevel);
+            root.detachAppender(appender);
+        }
+
+        assertTrue(log.indexOf("io.grpc.netty.shaded") >= 0, "the appender must receive the records of gRPC's Netty");
+        String token =
+                Files.readString(LocalSecurity.getAdminTokenFile(directory)).strip();
+        for (String secret : List.of(token, "hunter2", HexFormat.of().formatHex("hunter2".getBytes(UTF_8))))
+            assertFalse(log.indexOf(secret) >= 0, log.toString());
     }
 
     @Test

@@ -31,6 +31,7 @@ final class FormatFixture {
     /** Exists from the archive of 0.3.0 on. */
     static final String RUN_AT_QUEUE = "run-at";
 
+    static final String NEW_FIXTURE_PROPERTY = "fenceq.newFixture";
     static final int RUN_AT_TASK_COUNT = 40;
     static final String BACKUP_FILE_NAME = "backup";
     static final String STORE_NAME = "store-0";
@@ -72,7 +73,22 @@ final class FormatFixture {
         }
     }
 
-    static boolean hasSampleFlows(Path archive) {
+    /** {@code directory} holds the files of {@code archive}. */
+    static void checkAndRunAllTasks(FenceqClient client, Path archive, Path directory, String queuePrefix)
+            throws IOException {
+        var queues = new SampleQueues(client, queuePrefix);
+        queues.checkUnchanged();
+        queues.runRemainingTasks();
+        queues.finishLeasedTask(Files.readString(getReceiptFile(directory, queuePrefix)));
+        if (hasSampleFlows(archive)) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+    }
+
+    static void checkRestoredQueues(FenceqClient client, Path archive, String queuePrefix) {
+        new SampleQueues(client, queuePrefix).checkUnchanged();
+        if (hasSampleFlows(archive)) new SampleFlows(client, queuePrefix).checkAndRunTasks();
+    }
+
+    private static boolean hasSampleFlows(Path archive) {
         return !archive.getFileName().toString().matches("0\\.[123]\\.0\\.zip");
     }
 

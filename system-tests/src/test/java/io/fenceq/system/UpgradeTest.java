@@ -51,7 +51,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ExtendWith(NodeClassArchive.class)
 class UpgradeTest {
     private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");
-    private static final String NEW_FIXTURE_PROPERTY = "fenceq.newFixture";
     private static final int UNKNOWN_VERSION = 99;
 
     @TempDir
@@ -62,9 +61,10 @@ class UpgradeTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = NEW_FIXTURE_PROPERTY, matches = ".+")
+    @EnabledIfSystemProperty(named = FormatFixture.NEW_FIXTURE_PROPERTY, matches = ".+")
     void createsFixture() throws Exception {
-        Path archive = Files.createDirectories(FIXTURE_DIRECTORY).resolve(System.getProperty(NEW_FIXTURE_PROPERTY));
+        Path archive = Files.createDirectories(FIXTURE_DIRECTORY)
+                .resolve(System.getProperty(FormatFixture.NEW_FIXTURE_PROPERTY));
         FormatFixture.createArchive(directory.resolve("source"), archive);
         opensDataDirectoryWhole(archive);
     }
@@ -76,13 +76,8 @@ class UpgradeTest {
         FormatFixture.markAsOriginal(directory);
         try (var cluster = LocalCluster.start(FormatFixture.createClusterOptions(directory));
                 var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
-            for (String prefix : FormatFixture.QUEUE_PREFIXES) {
-                var queues = new SampleQueues(client, prefix);
-                queues.checkUnchanged();
-                queues.runRemainingTasks();
-                queues.finishLeasedTask(Files.readString(FormatFixture.getReceiptFile(directory, prefix)));
-                if (FormatFixture.hasSampleFlows(fixture)) new SampleFlows(client, prefix).checkAndRunTasks();
-            }
+            for (String prefix : FormatFixture.QUEUE_PREFIXES)
+                FormatFixture.checkAndRunAllTasks(client, fixture, directory, prefix);
         }
     }
 
@@ -120,10 +115,8 @@ class UpgradeTest {
         try (var cluster = LocalCluster.start(
                         options, UnaryOperator.identity(), directory.resolve(FormatFixture.BACKUP_FILE_NAME));
                 var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
-            for (String prefix : FormatFixture.QUEUE_PREFIXES) {
-                new SampleQueues(client, prefix).checkUnchanged();
-                if (FormatFixture.hasSampleFlows(fixture)) new SampleFlows(client, prefix).checkAndRunTasks();
-            }
+            for (String prefix : FormatFixture.QUEUE_PREFIXES)
+                FormatFixture.checkRestoredQueues(client, fixture, prefix);
         }
     }
 

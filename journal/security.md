@@ -61,3 +61,10 @@ guessed task key exists. Keeping the queue ID would not hide the difference betw
 - A JSON type error quoted the offending string unless its field was `payload` or `headers`, so `{"tasks": ["..."]}` echoed a
   misplaced payload. Type errors now say "a string".
 - Armeria logged a stack trace for each plaintext connection to a TLS port, which would let anyone fill the log.
+
+## The Java SDK logged its token
+
+An independent tester (a model) ran an application with Logback's default level, DEBUG. gRPC's frame logger then wrote every HTTP/2 frame, with the bearer token and the payloads.
+gRPC creates that logger for each connection and has no option for it. Advising a log level would have left the default unsafe, and replacing the logger inside a connection needs several private fields.
+So `FrameLogFilter` wraps the logger factory of gRPC's shaded Netty, and reports that one logger as disabled on the SDK's own threads. An application that replaces this factory later removes the filter.
+The nodes raise only the level of `io.fenceq`, and the TypeScript SDK uses no library that logs. The test is `SecureClusterTest.javaSdkLogsNoPayloadHeaderOrTokenAtAnyLevel`.

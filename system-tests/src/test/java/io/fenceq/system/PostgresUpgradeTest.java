@@ -118,7 +118,7 @@ class PostgresUpgradeTest {
                 new ClusterOptions(directory.resolve("cluster"), 1, 1, 0, 0, 1000, server.getUrl(DATABASE)));
     }
 
-    private CommandOutcome runBackupCommand(String action) {
+    private CommandOutcome runBackupCommand(String action) throws Exception {
         return CommandOutcome.runCommand(
                 "backup",
                 action,

@@ -12,7 +12,6 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FailTaskRequest;
 import io.fenceq.protocol.v1.LeaseNotice;
 import io.fenceq.protocol.v1.LeasedTask;
-import io.fenceq.protocol.v1.ReleaseTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;

@@ -231,11 +231,11 @@ class SecureClusterTest {
     @Test
     void javaSdkLogsNoPayloadHeaderOrTokenAtAnyLevel() throws Exception {
         var root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
-        var log = new StringBuffer();
+        BlockingQueue<String> records = new LinkedBlockingQueue<>();
         var appender = new AppenderBase<ILoggingEvent>() {
             @Override
             protected void append(ILoggingEvent event) {
-                log.append(event.getLoggerName() + " " + event.getFormattedMessage() + "\n");
+                records.add(event.getLoggerName() + " " + event.getFormattedMessage());
             }
         };
         appender.start();
@@ -256,11 +256,12 @@ class SecureClusterTest {
             root.detachAppender(appender);
         }
 
-        assertTrue(log.indexOf("io.grpc.netty.shaded") >= 0, "the appender must receive the records of gRPC's Netty");
+        String log = String.join("\n", records);
+        assertTrue(log.contains("io.grpc.netty.shaded"), "the appender must receive the records of gRPC's Netty");
         String token =
                 Files.readString(LocalSecurity.getAdminTokenFile(directory)).strip();
         for (String secret : List.of(token, "hunter2", HexFormat.of().formatHex("hunter2".getBytes(UTF_8))))
-            assertFalse(log.indexOf(secret) >= 0, log.toString());
+            assertFalse(log.contains(secret), log);
     }
 
     @Test

@@ -35,6 +35,27 @@ class SqsDeadLetterTest extends SqsTestBase {
     }
 
     @Test
+    void continuesTheReceiveCountInEachDeadLetterQueue() {
+        createQueues("counted");
+        String last = createQueue("counted-last");
+        setAttributes(
+                target,
+                Map.of("RedrivePolicy", "{\"maxReceiveCount\": 1, \"deadLetterTargetArn\": \"counted-last.fifo\"}"));
+        sendMessage(source, "a", "1", "poison");
+        List<String> receiveCounts = new ArrayList<>();
+        for (String url : List.of(source, target, last)) {
+            Message message = receiveMessage(url, "poison");
+            receiveCounts.add(message.attributesAsStrings().get("ApproximateReceiveCount"));
+            // The receive of the successor causes the move.
+            sendMessage(url, "a", "2", "successor");
+            if (url.equals(last)) break;
+            changeVisibility(url, message, 0);
+            receiveMessage(url, "successor");
+        }
+        assertEquals(List.of("1", "2", "3"), receiveCounts);
+    }
+
+    @Test
     void movesAMessageWhoseConsumerNeverUsesItsHandle() throws Exception {
         createQueues("silent");
         sendMessage(source, "a", "1", "poison");

@@ -123,7 +123,9 @@ class SqsMessageTest extends SqsTestBase {
                 url,
                 List.of(
                         createEntry("a", "first"),
-                        createEntry("b", "nul \0"),
+                        createEntry("b", "nul \0").toBuilder()
+                                .messageGroupId("other")
+                                .build(),
                         createEntry("c", "second"),
                         createEntry("d", "duplicate").toBuilder()
                                 .messageDeduplicationId("a")
@@ -143,6 +145,95 @@ class SqsMessageTest extends SqsTestBase {
                         .compareTo(sent.successful().get(1).sequenceNumber())
                 < 0);
         assertEquals(List.of("first", "second", "third"), drainBodies(url));
+    }
+
+    @Test
+    void sendsNoSuccessorOfAnInvalidEntry() {
+        SendMessageBatchRequestEntry charge = createEntry("charge", "charge");
+        var invalidCharges = List.of(
+                charge.toBuilder().messageBody("nul \0"),
+                charge.toBuilder().messageBody(""),
+                charge.toBuilder().messageBody("x".repeat(1025)),
+                charge.toBuilder().delaySeconds(1),
+                charge.toBuilder().messageDeduplicationId("a b"),
+                charge.toBuilder().messageAttributes(Map.of("name", createAttribute("Number", "v"))));
+        for (int index = 0; index < invalidCharges.size(); index++) {
+            String url = createQueue("successor-" + index, "MaximumMessageSize", "1024");
+            var refund = createEntry("refund", "refund");
+            var other = createEntry("other", "other").toBuilder()
+                    .messageGroupId("other")
+                    .build();
+            var sent = sendBatch(
+                    url,
+                    List.of(
+                            createEntry("hold", "hold"),
+                            invalidCharges.get(index).build(),
+                            refund,
+                            other));
+            assertEquals(
+                    List.of("charge", "refund"),
+                    sent.failed().stream().map(entry -> entry.id()).toList());
+            // A client would repeat an entry alone if it were the server's fault.
+            assertTrue(sent.failed().get(1).senderFault());
+
+            sendBatch(url, List.of(charge, refund));
+            List<String> bodies = drainBodies(url);
+            assertTrue(bodies.remove("other"));
+            assertEquals(List.of("hold", "charge", "refund"), bodies);
+        }
+    }
+
+    @Test
+    void refusesABatchWithAMissingIdAsAWhole() {
+        String url = createQueue("missing-id");
+        SendMessageBatchRequestEntry charge = createEntry("charge", "charge");
+        for (var invalid : List.of(
+                charge.toBuilder().messageDeduplicationId(null),
+                charge.toBuilder().messageGroupId(null),
+                charge.toBuilder().messageGroupId("g "))) {
+            assertError(
+                    INVALID_PARAMETER,
+                    () -> sendBatch(
+                            url,
+                            List.of(createEntry("hold", "hold"), invalid.build(), createEntry("refund", "refund"))));
+        }
+        assertEquals(List.of(), drainBodies(url));
+    }
+
+    @Test
+    void carriesAnAttributeWhoseNameHasLettersBeyondAscii() {
+        String url = createQueue("letters");
+        var attributes =
+                Map.of("gebühr", createAttribute("String", "1"), "ß".repeat(256), createAttribute("Number", "2"));
+        sendBatch(
+                url,
+                List.of(createEntry("a", "m").toBuilder()
+                        .messageAttributes(attributes)
+                        .build()));
+
+        assertEquals(attributes, receiveMessage(url, "m").messageAttributes());
+    }
+
+    @Test
+    void takesTheTraceHeaderOfTheRequestUnlessTheMessageHasOne() {
+        String url = createQueue("trace");
+        var ownTrace = MessageSystemAttributeValue.builder()
+                .dataType("String")
+                .stringValue("Root=own")
+                .build();
+        var largest = createEntry("a", "largest").toBuilder()
+                .messageAttributes(Map.of("a", createAttribute("String", "x".repeat(65_535))));
+        var traced = createEntry("b", "traced").toBuilder()
+                .messageSystemAttributesWithStrings(Map.of("AWSTraceHeader", ownTrace));
+        sqs.sendMessageBatch(request -> request.queueUrl(url)
+                .entries(largest.build(), traced.build())
+                .overrideConfiguration(call -> call.putHeader("X-Amzn-Trace-Id", "Root=request")));
+
+        Message first = receiveMessage(url, "largest");
+        assertEquals("Root=request", first.attributesAsStrings().get("AWSTraceHeader"));
+        deleteMessage(url, first);
+        assertEquals(
+                "Root=own", receiveMessage(url, "traced").attributesAsStrings().get("AWSTraceHeader"));
     }
 
     @Test
@@ -180,6 +271,8 @@ class SqsMessageTest extends SqsTestBase {
         SendMessageBatchRequestEntry valid = createEntry("a", "m");
         for (SendMessageBatchRequestEntry.Builder invalid : List.of(
                 valid.toBuilder().delaySeconds(1),
+                valid.toBuilder().messageAttributes(Map.of("a§b", createAttribute("String", "v"))),
+                valid.toBuilder().messageAttributes(Map.of("name", createAttribute("String", "a\bb"))),
                 valid.toBuilder().messageAttributes(Map.of("sqs:sourceQueue", createAttribute("String", "v"))),
                 valid.toBuilder().messageAttributes(Map.of("AWS.name", createAttribute("String", "v"))),
                 valid.toBuilder().messageAttributes(Map.of("name", createAttribute("Number", "v"))),

@@ -35,6 +35,20 @@ class SqsPurgeTest extends SqsTestBase {
         assertEquals(List.of("new"), drainBodies(url));
     }
 
+    @Test
+    void deliversAMessageWithTheDeduplicationIdOfAPurgedOneButNotOfADeletedOne() {
+        String url = createQueue("corrected");
+        sendMessage(url, "g", "paid", "paid");
+        deleteMessage(url, receiveMessage(url, "paid"));
+        sendMessage(url, "g", "payout", "wrong amount");
+        sqs.purgeQueue(request -> request.queueUrl(url));
+
+        sendMessage(url, "g", "paid", "paid");
+        sendMessage(url, "g", "payout", "correct amount");
+        sendMessage(url, "g", "payout", "repeat");
+        assertEquals(List.of("correct amount"), drainBodies(url));
+    }
+
     /** Returns the HTTP status. */
     private int sendPurge(String url, String invocationId) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(cluster.getUri("/"))

@@ -24,6 +24,43 @@ class SqsQueueTest extends SqsTestBase {
     private static final String UNSUPPORTED = "AWS.SimpleQueueService.UnsupportedOperation";
 
     @Test
+    void countsTheSuccessorsOfADelayedMessageAsDelayed() {
+        String url = createQueue("delayed-group", "DelaySeconds", "600", "DeduplicationScope", "messageGroup");
+        for (int index = 0; index < 20; index++) sendMessage(url, "g" + index % 4, "d" + index, "m");
+
+        Map<String, String> attributes = getAttributes(url);
+        assertEquals("20", attributes.get("ApproximateNumberOfMessagesDelayed"));
+        assertEquals("0", attributes.get("ApproximateNumberOfMessages"));
+    }
+
+    @Test
+    void returnsAUrlWithTheSchemeThatAProxyReports() {
+        String url = createQueue("proxied");
+        assertEquals("https" + url.substring("http".length()), getProxiedUrl("X-Forwarded-Proto", "HTTPS, http"));
+        assertEquals(
+                "https" + url.substring("http".length()),
+                getProxiedUrl("Forwarded", "for=a;proto=\"https\", proto=http"));
+        assertEquals(url, getProxiedUrl("Forwarded", "for=a, proto=https"));
+        assertEquals(url, getProxiedUrl("X-Forwarded-Proto", "ftp"));
+    }
+
+    private String getProxiedUrl(String headerName, String value) {
+        return sqs.getQueueUrl(request -> request.queueName("proxied.fifo")
+                        .overrideConfiguration(call -> call.putHeader(headerName, value)))
+                .queueUrl();
+    }
+
+    @Test
+    void acceptsAQueueUrlWithAnyAccountOrAFinalSlashAsPathAndParameter() throws Exception {
+        createQueue("path");
+        for (String path : List.of("/123456789012/path.fifo", "/000000000000/path.fifo/", "/queue/path.fifo")) {
+            var response = cluster.sendRequest(
+                    "POST", path, "{\"QueueUrl\": \"" + path + "\"}", "X-Amz-Target", "AmazonSQS.ListQueueTags");
+            assertEquals(200, response.statusCode(), response.body());
+        }
+    }
+
+    @Test
     void confirmsAnExistingQueueUnlessAGivenAttributeDiffers() {
         String url = createQueue("created", "VisibilityTimeout", "45", "DeduplicationScope", "messageGroup");
         assertEquals(url, createQueue("created"));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.hash.Hashing;
 import io.fenceq.broker.auth.Token;
 import io.fenceq.broker.auth.TokenFile;
 import io.fenceq.broker.auth.TokenRegistry;
@@ -16,6 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -132,6 +136,45 @@ class SqsSignatureTest {
         assertResponse(403, "SignatureDoesNotMatch", "{}", headers);
         headers.replaceAll(text -> text.replace(";x-amz-target", ""));
         assertResponse(400, "IncompleteSignature", "{}", headers);
+    }
+
+    /** The Java SDK always sends X-Amz-Date, so this signs the request itself. */
+    @Test
+    void acceptsASignedDateHeaderAndAnyHeaderName() throws Exception {
+        assertResponse(200, "QueueUrls", "{}", signWithDateHeader(Duration.ZERO));
+        assertResponse(400, "RequestExpired", "{}", signWithDateHeader(Duration.ofMinutes(-20)));
+        List<String> headers = signWithDateHeader(Duration.ZERO);
+        headers.replaceAll(text -> text.replace("=date;", "="));
+        assertResponse(400, "IncompleteSignature", "{}", headers);
+    }
+
+    private static List<String> signWithDateHeader(Duration clockOffset) {
+        ZonedDateTime time = ZonedDateTime.now(ZoneOffset.UTC).plus(clockOffset);
+        String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(time);
+        String timestamp = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").format(time);
+        List<String> scope = List.of(timestamp.substring(0, 8), "local", "sqs", "aws4_request");
+        String names = "date;host;x-amz-target;x-app.version";
+        String canonicalRequest =
+                "POST\n/\n\ndate:" + date + "\nhost:" + cluster.getUri("").getAuthority()
+                        + "\nx-amz-target:AmazonSQS.ListQueues\nx-app.version:1\n\n" + names + "\n"
+                        + Hashing.sha256().hashString("{}", UTF_8);
+        byte[] key = ("AWS4" + ADMINISTRATOR.signingSecret()).getBytes(UTF_8);
+        for (String part : scope)
+            key = Hashing.hmacSha256(key).hashString(part, UTF_8).asBytes();
+        String signedText = "AWS4-HMAC-SHA256\n" + timestamp + "\n" + String.join("/", scope) + "\n"
+                + Hashing.sha256().hashString(canonicalRequest, UTF_8);
+        String authorization =
+                "AWS4-HMAC-SHA256 Credential=" + ADMINISTRATOR.id() + "/" + String.join("/", scope) + ", SignedHeaders="
+                        + names + ", Signature=" + Hashing.hmacSha256(key).hashString(signedText, UTF_8);
+        return new ArrayList<>(List.of(
+                "Date",
+                date,
+                "X-Amz-Target",
+                "AmazonSQS.ListQueues",
+                "X-App.Version",
+                "1",
+                "Authorization",
+                authorization));
     }
 
     @Test

@@ -8,11 +8,11 @@ import static io.fenceq.core.common.TaskHeaders.isBinaryType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.broker.sqs.SqsModel.AttributeValue;
-import io.fenceq.core.common.TaskHeaders;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +27,13 @@ import org.jspecify.annotations.Nullable;
  * a colon, so none collides with the adapter's own headers.
  */
 final class MessageContent {
-    static final String TRACE_HEADER = "sqs:traceHeader";
-    static final String SOURCE_QUEUE_HEADER = TaskHeaders.SOURCE_QUEUE;
     static final String TRACE_ATTRIBUTE = "AWSTraceHeader";
     static final String STRING_TYPE = "String";
 
     private static final String RESERVED_PREFIX = "sqs:";
     private static final int MAX_ATTRIBUTE_COUNT = 10;
     private static final Pattern NAME_PATTERN =
-            Pattern.compile("(?i)(?!aws\\.|amazon\\.|\\.|.*\\.\\.)[a-z0-9_.-]{1,256}(?<!\\.)");
+            Pattern.compile("(?i)(?!aws\\.|amazon\\.|\\.|.*\\.\\.)[\\p{L}\\p{Nd}_.-]{1,256}(?<!\\.)");
     private static final Pattern TYPE_PATTERN = Pattern.compile("(String|Number|Binary)(\\..{1,249})?");
     private static final Pattern NUMBER_PATTERN = Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
 
@@ -61,8 +59,16 @@ final class MessageContent {
         return hasher.hash().toString();
     }
 
-    /** Returns {@code text} if XML 1.0 allows all its characters. That excludes what UTF-8 cannot encode. */
+    static String checkBodyCharacters(String body) {
+        return checkCharacters("MessageBody", body, SqsError.INVALID_MESSAGE_CONTENTS);
+    }
+
     static String checkCharacters(String description, String text) {
+        return checkCharacters(description, text, SqsError.INVALID_PARAMETER_VALUE);
+    }
+
+    /** Returns {@code text} if XML 1.0 allows all its characters. That excludes what UTF-8 cannot encode. */
+    private static String checkCharacters(String description, String text, SqsError error) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
             if (character >= ' ' && character < Character.MIN_SURROGATE) continue;
@@ -72,8 +78,7 @@ final class MessageContent {
             } else if ("\t\n\r".indexOf(codePoint) < 0
                     && (codePoint <= Character.MAX_SURROGATE || codePoint > 0xfffd)) {
                 throw new SqsException(
-                        SqsError.INVALID_MESSAGE_CONTENTS,
-                        description + " has a character that SQS does not allow, at index " + index);
+                        error, description + " has a character that SQS does not allow, at index " + index);
             }
         }
         return text;
@@ -87,10 +92,10 @@ final class MessageContent {
             String name = attribute.getKey();
             if (!NAME_PATTERN.matcher(name).matches()) {
                 throw createInvalidParameter("the message attribute name " + quoteText(name) + " must be 1 to 256"
-                        + " characters of A-Z a-z 0-9 _ - with single periods between them, and not begin with AWS. or"
+                        + " letters, digits, _ or -, with single periods between them, and not begin with AWS. or"
                         + " Amazon.");
             }
-            byteCount += name.length() + checkValue("message attribute " + name, attribute.getValue());
+            byteCount += Utf8.encodedLength(name) + checkValue("message attribute " + name, attribute.getValue());
         }
         return byteCount;
     }

@@ -102,10 +102,14 @@ final class QueueAttributes {
         attributes.put("QueueArn", SqsNames.formatQueueArn(queue.getQueue()));
         attributes.put(
                 "ApproximateNumberOfMessages",
-                Long.toString(counts.getReady() + counts.getWaiting() + counts.getBlocked()));
+                Long.toString(counts.getReady()
+                        + counts.getWaiting()
+                        - queue.getDelayedWaitingCount()
+                        + counts.getBlocked()));
         attributes.put("ApproximateNumberOfMessagesNotVisible", Long.toString(counts.getLeased()));
         attributes.put(
-                "ApproximateNumberOfMessagesDelayed", Long.toString(counts.getDelayed() + counts.getScheduled()));
+                "ApproximateNumberOfMessagesDelayed",
+                Long.toString(counts.getDelayed() + queue.getDelayedWaitingCount() + counts.getScheduled()));
         return attributes;
     }
 

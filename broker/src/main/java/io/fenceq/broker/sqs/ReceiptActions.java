@@ -97,12 +97,10 @@ final class ReceiptActions {
         return call.submitRequest(createRequest.apply(receipt)).thenCompose(response -> {
             if (response.getProblem().getCode() != ErrorCode.STALE_EPOCH) return completedFuture(response);
             // Without confirm_only, this would restore a lease that a concurrent copy of a release has ended.
-            // allow_shortening lets it reach an owner of 0.4.0; the attempt ends next.
             return call.submitRequest(Request.newBuilder()
                             .setExtendLease(ExtendLeaseRequest.newBuilder()
                                     .setReceipt(receipt)
-                                    .setConfirmOnly(true)
-                                    .setAllowShortening(true)))
+                                    .setConfirmOnly(true)))
                     .thenCompose(exchange -> {
                         if (exchange.getProblem().getRetryable()) return completedFuture(exchange);
                         // If a concurrent repeat has ended the attempt, the old receipt now gets that outcome.

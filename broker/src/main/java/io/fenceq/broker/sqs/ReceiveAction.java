@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.util.concurrent.RateLimiter;
 import io.fenceq.broker.sqs.QueueConfigs.QueueConfig;
 import io.fenceq.broker.sqs.SqsModel.ReceiveInput;
+import io.fenceq.core.common.TaskHeaders;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;
@@ -171,7 +172,11 @@ final class ReceiveAction {
                 .setTaskKey(MessageKey.createDeadLetterKey(task).formatTaskKey())
                 .setPayload(task.getPayload())
                 .putAllHeaders(task.getHeadersMap())
-                .putHeaders(MessageContent.SOURCE_QUEUE_HEADER, task.getQueue());
+                .putHeaders(TaskHeaders.SOURCE_QUEUE, task.getQueue())
+                // The hand-out that causes the move reaches no consumer.
+                .putHeaders(
+                        TaskHeaders.SOURCE_RECEIVE_COUNT,
+                        Long.toString(ReceivedMessages.getTotalReceiveCount(task) - 1));
         if (task.hasOrderingKey()) copy.setOrderingKey(task.getOrderingKey());
         return call.submitRequest(Request.newBuilder().setEnqueueTask(copy)).thenCompose(response -> {
             if (response.hasProblem()) {

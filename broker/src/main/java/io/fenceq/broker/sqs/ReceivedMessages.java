@@ -3,9 +3,11 @@ package io.fenceq.broker.sqs;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
 import io.fenceq.broker.sqs.SqsModel.AttributeValue;
 import io.fenceq.broker.sqs.SqsModel.Message;
 import io.fenceq.broker.sqs.SqsModel.ReceiveInput;
+import io.fenceq.core.common.TaskHeaders;
 import io.fenceq.protocol.v1.LeasedTask;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -56,7 +58,7 @@ final class ReceivedMessages {
         if (systemAttributeNames.isEmpty()) return null;
         Map<String, String> attributes = new HashMap<>();
         attributes.put("ApproximateFirstReceiveTimestamp", Long.toString(System.currentTimeMillis()));
-        attributes.put("ApproximateReceiveCount", Integer.toString(getReceiveCount(task)));
+        attributes.put("ApproximateReceiveCount", Long.toString(getTotalReceiveCount(task)));
         // Unlike the receive count, it does not repeat after a restore, so it is part of the fencing token.
         attributes.put("FenceqAttempt", Integer.toString(task.getAttempt()));
         attributes.put("FenceqIdempotencyKey", task.getIdempotencyKey());
@@ -65,14 +67,21 @@ final class ReceivedMessages {
         attributes.put("SenderId", SqsNames.ACCOUNT_ID);
         attributes.put("SentTimestamp", Long.toString(task.getEnqueuedAt()));
         attributes.put("SequenceNumber", formatSequenceNumber(task.getTaskId()));
-        String trace = task.getHeadersMap().get(MessageContent.TRACE_HEADER);
+        String trace = task.getHeadersMap().get(TaskHeaders.TRACE);
         if (trace != null) attributes.put(MessageContent.TRACE_ATTRIBUTE, trace);
-        String source = task.getHeadersMap().get(MessageContent.SOURCE_QUEUE_HEADER);
+        String source = task.getHeadersMap().get(TaskHeaders.SOURCE_QUEUE);
         if (source != null) attributes.put("DeadLetterQueueSourceArn", SqsNames.formatQueueArn(source));
         if (!systemAttributeNames.contains("All")) attributes.keySet().retainAll(systemAttributeNames);
         return attributes;
     }
 
+    /** Includes the receives in the queues from which a dead letter came. A native producer can set any header. */
+    static long getTotalReceiveCount(LeasedTask task) {
+        Integer sourceCount = Ints.tryParse(task.getHeadersOrDefault(TaskHeaders.SOURCE_RECEIVE_COUNT, ""));
+        return (long) getReceiveCount(task) + Math.max(0, requireNonNullElse(sourceCount, 0));
+    }
+
+    /** Counts the hand-outs in the task's present queue. */
     static int getReceiveCount(LeasedTask task) {
         return task.getAttempt() - task.getSkippedAttemptCount();
     }

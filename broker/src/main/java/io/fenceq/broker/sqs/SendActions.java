@@ -65,7 +65,7 @@ final class SendActions {
 
     CompletableFuture<?> sendMessage(SqsCall call, SendEntry input) {
         return configs.runWithConfig(call, SqsNames.parseQueueUrl(input.queueUrl()), config -> {
-            PendingMessage message = prepareMessage(config, input);
+            PendingMessage message = prepareMessage(call, config, input);
             return call.executeRequest(Request.newBuilder()
                             .setExpectedQueueId(config.queueId())
                             .setEnqueueTask(message.task))
@@ -78,21 +78,28 @@ final class SendActions {
         return configs.runWithConfig(
                 call,
                 SqsNames.parseQueueUrl(input.queueUrl()),
-                config -> new SendBatch(config).sendEntries(call, entries));
+                config -> new SendBatch(call, config).sendEntries(entries));
     }
 
-    /** The valid entries become one native batch, which commits the messages of a group atomically and in order. */
+    /**
+     * The entries become one native batch, which commits the messages of a group atomically and in order. An invalid entry
+     * fails with the later entries of its group, which would otherwise overtake its corrected repeat.
+     */
     private final class SendBatch {
+        private final SqsCall call;
         private final QueueConfig config;
         private final EnqueueTasksRequest.Builder tasks = EnqueueTasksRequest.newBuilder();
         private final CompletableFuture<Response> response = new CompletableFuture<>();
+        private final Map<String, SendEntry> invalidEntriesByGroupId = new HashMap<>();
         private long byteCount;
 
-        SendBatch(QueueConfig config) {
+        SendBatch(SqsCall call, QueueConfig config) {
+            this.call = call;
             this.config = config;
         }
 
-        CompletableFuture<SqsModel.BatchResult> sendEntries(SqsCall call, List<SendEntry> entries) {
+        CompletableFuture<SqsModel.BatchResult> sendEntries(List<SendEntry> entries) {
+            entries.forEach(this::checkRequiredIds);
             var result = Batches.runEntries(entries, this::addEntry);
             if (byteCount > QueueAttributes.MAX_MESSAGE_BYTES) {
                 throw new SqsException(
@@ -104,7 +111,7 @@ final class SendActions {
                 return configs.loadConfig(call, config.queue())
                         .thenCompose(current -> current.queueId() == config.queueId()
                                 ? result
-                                : new SendBatch(current).sendEntries(call, entries));
+                                : new SendBatch(call, current).sendEntries(entries));
             }
             return call.executeRequest(Request.newBuilder()
                             .setExpectedQueueId(config.queueId())
@@ -115,8 +122,30 @@ final class SendActions {
                     });
         }
 
+        /** As in SQS, a missing ID fails the whole batch. So does an invalid group ID: the successors are unknown. */
+        private void checkRequiredIds(SendEntry entry) {
+            try {
+                getGroupId(entry);
+                checkDeduplicationIsDefined(config, entry);
+            } catch (SqsException e) {
+                throw createInvalidParameter("entry Id=" + entry.id() + ": " + e.getMessage());
+            }
+        }
+
         private CompletableFuture<SendResult> addEntry(SendEntry entry) {
-            PendingMessage message = prepareMessage(config, entry);
+            String groupId = getGroupId(entry);
+            SendEntry predecessor = invalidEntriesByGroupId.get(groupId);
+            if (predecessor != null) {
+                throw createInvalidParameter("not sent, because the earlier entry Id=" + predecessor.id()
+                        + " of MessageGroupId=" + groupId + " is invalid");
+            }
+            PendingMessage message;
+            try {
+                message = prepareMessage(call, config, entry);
+            } catch (SqsException e) {
+                invalidEntriesByGroupId.put(groupId, entry);
+                throw e;
+            }
             int index = tasks.getTasksCount();
             tasks.addTasks(message.task);
             byteCount += message.byteCount;
@@ -128,14 +157,14 @@ final class SendActions {
         }
     }
 
-    private static PendingMessage prepareMessage(QueueConfig config, SendEntry entry) {
+    private static PendingMessage prepareMessage(SqsCall call, QueueConfig config, SendEntry entry) {
         String text = entry.messageBody();
         text = requireParameter("MessageBody", text == null || text.isEmpty() ? null : text);
-        String groupId = SqsNames.checkId("MessageGroupId", requireParameter("MessageGroupId", entry.messageGroupId()));
+        String groupId = getGroupId(entry);
         if (requireNonNullElse(entry.delaySeconds(), 0) != 0) {
             throw createInvalidParameter("a message of a FIFO queue cannot have DelaySeconds; set it on the queue");
         }
-        byte[] body = MessageContent.checkCharacters("MessageBody", text).getBytes(UTF_8);
+        byte[] body = MessageContent.checkBodyCharacters(text).getBytes(UTF_8);
         Map<String, AttributeValue> attributes = requireNonNullElse(entry.messageAttributes(), Map.of());
         int byteCount = body.length + MessageContent.checkAttributes(attributes);
         SqsException.checkRange("the size of the message in bytes", byteCount, 1, config.maxMessageBytes());
@@ -143,8 +172,10 @@ final class SendActions {
         String deduplicationId = getDeduplicationId(config, entry, body);
         Map<String, String> headers = new HashMap<>();
         MessageContent.writeAttributes(attributes, headers);
+        String trace = call.findTraceHeader();
+        if (trace != null) headers.put(TaskHeaders.TRACE, trace);
         writeSystemAttributes(requireNonNullElse(entry.messageSystemAttributes(), Map.of()), headers);
-        // The native batch would refuse the other entries of the group too.
+        // The native batch would refuse the earlier entries of the group too.
         SqsException.checkRange(
                 "the size of the attributes in bytes",
                 Math.toIntExact(TaskHeaders.countBytes(headers)),
@@ -173,13 +204,19 @@ final class SendActions {
                 .setWindowMillis(DEDUPLICATION_WINDOW.toMillis());
     }
 
+    private static String getGroupId(SendEntry entry) {
+        return SqsNames.checkId("MessageGroupId", requireParameter("MessageGroupId", entry.messageGroupId()));
+    }
+
     private static String getDeduplicationId(QueueConfig config, SendEntry entry, byte[] body) {
-        if (entry.messageDeduplicationId() != null) {
-            return SqsNames.checkId("MessageDeduplicationId", entry.messageDeduplicationId());
-        }
-        if (config.hasContentBasedDeduplication()) {
-            return Hashing.sha256().hashBytes(body).toString();
-        }
+        checkDeduplicationIsDefined(config, entry);
+        return entry.messageDeduplicationId() != null
+                ? SqsNames.checkId("MessageDeduplicationId", entry.messageDeduplicationId())
+                : Hashing.sha256().hashBytes(body).toString();
+    }
+
+    private static void checkDeduplicationIsDefined(QueueConfig config, SendEntry entry) {
+        if (entry.messageDeduplicationId() != null || config.hasContentBasedDeduplication()) return;
         throw createInvalidParameter(
                 "MessageDeduplicationId is required, because the queue does not have ContentBasedDeduplication");
     }
@@ -190,7 +227,7 @@ final class SendActions {
             if (!name.equals(MessageContent.TRACE_ATTRIBUTE) || !MessageContent.STRING_TYPE.equals(value.dataType())) {
                 throw createInvalidParameter("the only message system attribute is AWSTraceHeader, a String");
             }
-            headers.put(MessageContent.TRACE_HEADER, requireNonNull(value.stringValue()));
+            headers.put(TaskHeaders.TRACE, requireNonNull(value.stringValue()));
         });
     }
 }

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** The AWS Signature Version 4 of one request. The access key ID is a token's ID, and any region is accepted. */
 final class SignatureV4 {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
-    private static final String DATE_HEADER = "x-amz-date";
+    private static final String AMZ_DATE_HEADER = "x-amz-date";
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
-    private static final List<String> REQUIRED_HEADERS = List.of("host", DATE_HEADER, SqsService.TARGET_HEADER);
     private static final DateTimeFormatter DATE_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
-    private static final Pattern AUTHORIZATION_PATTERN = Pattern.compile(ALGORITHM
-            + " Credential=(?<id>[^/]+)/(?<scope>\\d{8}/[^/]+/sqs/aws4_request), ?"
-            + "SignedHeaders=(?<headers>(?::authority;)?[a-z0-9;_-]{1,1000}), ?Signature=(?<signature>[0-9a-f]{64})");
+    private static final Pattern AUTHORIZATION_PATTERN = Pattern.compile(
+            ALGORITHM
+                    + " Credential=(?<id>[^/]+)/(?<scope>\\d{8}/[^/]+/sqs/aws4_request), ?"
+                    + "SignedHeaders=(?<headers>(?::authority;)?[a-z0-9;!#$%&'*+.^_`|~-]{1,1000}), ?Signature=(?<signature>[0-9a-f]{64})");
 
     private final Token token;
     private final String secret;
@@ -48,12 +48,16 @@ final class SignatureV4 {
                 AUTHORIZATION_PATTERN.matcher(Strings.nullToEmpty(exchange.findHeader(HttpHeaderNames.AUTHORIZATION)));
         if (!authorization.matches()) throw createIncomplete("the request needs a SigV4 Authorization header for sqs");
         List<String> signedNames = Splitter.on(';').splitToList(authorization.group("headers"));
-        if (!Lists.transform(signedNames, SignatureV4::normalizeName).containsAll(REQUIRED_HEADERS)) {
-            throw createIncomplete("SignedHeaders must include " + REQUIRED_HEADERS);
+        String dateHeader =
+                exchange.findHeader(AMZ_DATE_HEADER) == null && signedNames.contains("date") ? "date" : AMZ_DATE_HEADER;
+        List<String> requiredNames = List.of("host", dateHeader, SqsService.TARGET_HEADER);
+        if (!Lists.transform(signedNames, SignatureV4::normalizeName).containsAll(requiredNames)) {
+            throw createIncomplete("SignedHeaders must include " + requiredNames);
         }
         scope = authorization.group("scope");
-        date = Strings.nullToEmpty(exchange.findHeader(DATE_HEADER));
-        checkDate(date, scope, now);
+        Instant signedAt = parseDate(dateHeader, Strings.nullToEmpty(exchange.findHeader(dateHeader)));
+        date = DATE_FORMAT.format(signedAt);
+        checkDate(signedAt, now);
         Token found = findToken.apply(authorization.group("id"));
         if (found == null || found.signingSecret() == null) {
             throw new SqsException(
@@ -100,20 +104,24 @@ final class SignatureV4 {
         return headerName.equals(":authority") ? "host" : headerName;
     }
 
-    private static void checkDate(String date, String scope, Instant now) {
-        Instant signedAt;
+    private static Instant parseDate(String headerName, String value) {
         try {
-            signedAt = DATE_FORMAT.parse(date, Instant::from);
+            return (value.contains(" ") ? DateTimeFormatter.RFC_1123_DATE_TIME : DATE_FORMAT)
+                    .parse(value, Instant::from);
         } catch (DateTimeParseException e) {
-            throw createIncomplete("X-Amz-Date must have the form 20301231T235959Z");
+            throw createIncomplete(
+                    "the header " + headerName + " must have the form 20301231T235959Z or that of RFC 1123");
         }
+    }
+
+    private void checkDate(Instant signedAt, Instant now) {
         if (!scope.regionMatches(0, date, 0, date.indexOf('T'))) {
-            throw createIncomplete("the date of the credential scope differs from X-Amz-Date=" + date);
+            throw createIncomplete("the date of the credential scope differs from the request's date, " + date);
         }
         if (Duration.between(signedAt, now).abs().compareTo(MAX_CLOCK_SKEW) > 0) {
             throw new SqsException(
                     SqsError.REQUEST_EXPIRED,
-                    "X-Amz-Date=" + date + " is more than " + MAX_CLOCK_SKEW.toMinutes()
+                    "the request's date, " + date + ", is more than " + MAX_CLOCK_SKEW.toMinutes()
                             + " minutes from the broker's time, " + DATE_FORMAT.format(now));
         }
     }

@@ -1,17 +1,26 @@
 package io.fenceq.broker.sqs;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.http.Exchange;
+import io.fenceq.core.common.TaskHeaders;
 import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One SQS request, and its access to the native API. All its steps run on the event loop of its connection. */
 final class SqsCall {
+    private static final Pattern FIRST_PROTO_VALUE = Pattern.compile("(?i)(https?)\\b");
+    private static final Pattern FIRST_PROTO_PARAMETER = Pattern.compile("(?i)[^,]*\\bproto=\"?(https?)\\b");
+    private static final Pattern TRACE_PATTERN = Pattern.compile("[ -~]{1," + TaskHeaders.MAX_EXEMPT_VALUE_BYTES + "}");
+
     private final GatewayAccess gatewayAccess;
     private final Exchange exchange;
     private final long startNanos = System.nanoTime();
@@ -74,8 +83,23 @@ final class SqsCall {
 
     /** The URL has the scheme and authority under which the client reached this broker. */
     String formatQueueUrl(String queue) {
-        return (exchange.connection.isTls ? "https://" : "http://") + exchange.authority + "/" + SqsNames.ACCOUNT_ID
-                + "/" + queue;
+        return getClientScheme() + "://" + exchange.authority + "/" + SqsNames.ACCOUNT_ID + "/" + queue;
+    }
+
+    /** The first proxy's value is the client's scheme. It needs no trust, because it changes only the sender's response. */
+    private String getClientScheme() {
+        Matcher scheme = FIRST_PROTO_VALUE.matcher(Strings.nullToEmpty(exchange.findHeader("x-forwarded-proto")));
+        if (!scheme.lookingAt())
+            scheme = FIRST_PROTO_PARAMETER.matcher(Strings.nullToEmpty(exchange.findHeader("forwarded")));
+        if (scheme.lookingAt()) return Ascii.toLowerCase(scheme.group(1));
+        return exchange.connection.isTls ? "https" : "http";
+    }
+
+    /** Returns X-Amzn-Trace-Id, or null if it is absent or no trace header. A proxy may add it, so it must not fail a send. */
+    @Nullable
+    String findTraceHeader() {
+        String trace = exchange.findHeader("x-amzn-trace-id");
+        return trace != null && TRACE_PATTERN.matcher(trace).matches() ? trace : null;
     }
 
     static Response checkResponse(Response response) {

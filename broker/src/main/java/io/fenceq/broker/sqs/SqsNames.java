@@ -41,7 +41,7 @@ final class SqsNames {
     }
 
     static String parseQueueUrl(@Nullable String queueUrl) {
-        String url = requireParameter("QueueUrl", queueUrl);
+        String url = CharMatcher.is('/').trimTrailingFrom(requireParameter("QueueUrl", queueUrl));
         return checkQueueName(url.substring(url.lastIndexOf('/') + 1));
     }
 

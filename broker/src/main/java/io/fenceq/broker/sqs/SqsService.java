@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import io.fenceq.broker.access.AccessControl;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.config.ClientLimits;
+import io.fenceq.broker.http.ApiTarget;
 import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.broker.sqs.SqsModel.BatchInput;
@@ -33,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class SqsService {
     static final String TARGET_HEADER = "x-amz-target";
 
-    /** Some clients post to the queue's URL instead of the endpoint. */
-    private static final Pattern QUEUE_PATH = Pattern.compile("/" + SqsNames.ACCOUNT_ID + "/[^/]+");
+    /** Some clients post to the queue's URL instead of the endpoint. Its account ID does not count. */
+    private static final Pattern QUEUE_PATH =
+            Pattern.compile("/\\d+/[^/]+/?|(?!" + ApiTarget.PREFIX + ")[\\w/-]+\\.fifo/?");
 
     private static final String REQUEST_ID_HEADER = "x-amzn-requestid";
     private static final String TARGET_PREFIX = "AmazonSQS.";

@@ -79,3 +79,31 @@ are about a quarter of the client threads' time. For large ones it is MD5, which
 Failed: Armeria flushes a response's headers and body separately, and the second system call is 157 of 11,954 samples. A
 handler that held back the first flush hung `/metrics`, because a streamed response produces its body only after its
 headers are written. It was removed (commit 96d4de9 has it); 1.3% does not justify a second attempt.
+
+## A purge and deduplication windows
+
+A send after `PurgeQueue` was discarded as the duplicate of a message that no longer existed. The only evidence for SQS is
+LocalStack's `test_purge_queue_clears_fifo_deduplication_cache`, which has no recorded response.
+
+| Option | Decision |
+|---|---|
+| End all earlier windows of the partition | No: the late repeat of a message that was already paid would be delivered again. |
+| End a window when the purge cancels its task | No: a task does not store its deduplication ID, and a send during a long purge would still be lost. |
+| Store the purge's snapshot ID in one row per partition, and read the task of an earlier window | Chosen. A cancelled task's window has ended, a completed task's has not, and a task that the purge has yet to reach gives `UNAVAILABLE`. |
+
+An enqueue with a deduplication ID reads that row together with its other rows; the cost was not measured. After an abandoned
+purge, a repeat of a message that remains gets `UNAVAILABLE` until that message is finished or its window ends. The simulation's
+`DeduplicationWindows` now permits a second task after a purge request, if the first is cancelled or its key has expired.
+
+## Order in a batch with an invalid entry
+
+An invalid charge failed alone, so its refund was delivered first. LocalStack's recordings show that SQS fails the whole batch for
+a missing group or deduplication ID, and its test of an invalid body expects only that entry in `Failed`. Failing every such batch
+as a whole would let one bad body block other accounts. So the adapter follows SQS for the two IDs, and otherwise fails the entry
+with its group's later entries. These have `SenderFault=true`, because a client may repeat a server's fault by itself, ahead of the charge.
+
+## Counting delayed messages
+
+Only a group's first message is `DELAYED`; its successors are `WAITING` and have no timer. A scan per `GetQueueAttributes` would grow with
+the backlog. `DelayedWaitingTasks` instead keeps a histogram of their start times in the partition's record, with 16 buckets per delay, and
+only in queues with a shared delay. Tasks that were already waiting at the upgrade to 0.5.0 are not in it.

@@ -314,7 +314,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [The simulation excused every cancelled lease in a purged queue](checker-excused-leases-after-purge.md)
 - [The soak test did not judge its memory samples](soak-ignored-memory.md)
 - [The warning of a transaction ID wraparound stopped all queues](postgres-wraparound-warning.md)
-- [Three copies from before a growth to five replicas served alone (partly open)](copies-from-before-growth.md)
+- [Three copies from before a growth to five replicas served alone](copies-from-before-growth.md)
 - [Three faults of a receive that moves dead letters](sqs-receive-after-moves.md)
 - [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
 - [Two calls could both be told that they had created a task](colliding-call-ids.md)

@@ -10,4 +10,5 @@ Exempting every disk without generations was rejected: a snapshot from before th
 
 **Cost.** After a downgrade, a replica cannot expose a disk from before it. A replica that was never downgraded still makes such a new disk suspect once. In a rolling upgrade, that replica then catches up by itself.
 
-**Test.** `ReplicaIntegrityTest.staysIntactOnDisksThatWereReplacedDuringADowngrade`.
+**Removed in 0.5.0,** which supports no downgrade. Such disks are suspect once, which loses nothing. A start after 0.4.0 still deletes the segment list and the progress record of a later release:
+an outdated list would make the node discard the segments that 0.4.0 wrote.

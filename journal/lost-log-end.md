@@ -19,3 +19,14 @@ zeros in exactly those entries then look like a torn write, as with a disk that 
 
 The first version let a store whose logs were all deleted start as a new group, because an empty suspect replica is what initialization sees too. A replica that finds a loss now also saves that
 entries have existed; `doesNotTakeTheLossOfEveryLogForANewGroup` shows it.
+
+## On overlayfs
+
+An independent tester (a model) found that data in a lower layer stopped every start, because overlayfs refuses to rename such a directory. A remount also made a replica a copy, because
+the identity was that of an inner directory, and overlayfs keeps only the inode numbers of files when its layers are on two file systems.
+
+The identity is now that of an inner file. Each start creates a new one, which changes the directory's name, and so tries a rename before anything depends on it. A refusal makes the
+replica a copy. That is the right answer and no mere fallback: every container that starts from the image returns to the same old state. Creating a new directory at each start was
+rejected, because two directories after a crash look like a restore in place.
+
+**Tests.** In `GroupStorageTest`: `opensALowerLayerOfOverlayfsAsACopy` and `staysIntactWhenEveryDirectoryGetsAnotherInode`.

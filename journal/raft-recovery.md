@@ -38,9 +38,7 @@ counts the replicas that are not intact. If they are a majority and any log has 
 
 Release 0.1.0 counted a copied directory as holding its data unless a running peer had seen it further ahead. Two old copies beside a stale
 replica therefore resumed and lost confirmed writes. Saving what the witnesses saw would not help, because the stale replica saw nothing. Now a copy
-counts as lost, with one exception: all replicas are copies. That is what a volume migration or a `chown -R` looks like, and no file can tell it
-from a restore of all three. A record of a clean shutdown cannot either, since a copy of a stopped node can be old too. The first replica to
-become intact keeps reporting itself as a copy until the term changes; otherwise the slower two would see a lost majority.
+counts as lost.
 
 The lost writes may have used higher epochs, attempts and queue IDs. `store recover` raises them in place with the code of a restore
 ([backup.md](backup.md)). A broker that connected between the election and the end of that work would reuse them, so the command first leaves a
@@ -48,16 +46,26 @@ lock file on every node. A marker row, as in a restore, would come too late: it 
 
 ## When every replica is a copy
 
-Such a group used to resume with only a warning, so a restore of all three reused the task IDs of its lost writes. Now each replica saves an epoch
-from its clock when it finds its directory to be a copy. A survey takes the highest as the group's minimum, and a leader raises every shard to it before the next write. It
-uses an ordinary acquisition and renewal, so the log has no new entry type.
+That is what a move to new volumes looks like, and no file can tell it from a restore of all replicas. A record of a clean shutdown cannot either, since a copy of a
+stopped node can be old too. Such a group waits for `store recover`, like any other without an intact majority.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Wait for an operator | A move to new volumes, or a `chown -R` by an orchestrator, would be an outage with nothing lost |
-| Leave attempts unchanged, as 0.3.0 did | It spares a harmless move the jump to attempt 200,000,000, but outdated copies then repeat a fencing token by default. The renewal now also writes the marker of [backup.md](backup.md) |
-| Each replica reads its clock when its own survey ends, and the others adopt the highest value | A slow replica's value can arrive after the leader has raised the epochs, which then fences every shard and writes its marker a second time. `StoreNodeTest` failed once that way. No ID was reused, but the second marker hid one lost commit from an old owner's check |
+| Resume with a warning, as 0.3.0 did | A restore of all three reused task IDs and fencing tokens |
+| Resume, and let the leader raise the epochs to the highest clock value that the copies had saved, as 0.4.0 and 0.4.1 did | It needed three flags and two epochs in the vote record and four status fields, because replicas survey at different times and restart in between. Two further exceptions, for [small stores](early-copy-of-first-replica.md) and [silent peers](copies-from-before-growth.md), still left a loss: copies from before a growth resumed without the added replicas |
 | Begin every tenure at the clock's value | It would also cover block-level rollbacks, but makes every task ID 9 bytes long in rows and messages |
+| **Wait for an operator** | Chosen. It was first rejected because a `chown -R` also looked like a copy, which [no longer holds](chmod-makes-replicas-suspect.md). A move of all volumes at once costs one command |
+
+Three things remain of the old path:
+
+- `--single-replica` accepts a copy in advance, because `fenceq dev` and `EmbeddedServer` have no address at which to run the command. `SingleReplicaRecovery` takes the command's steps, under the same lock.
+  It is the only reader of the one remaining flag, which tells a copy from a damaged log.
+- The earlier releases made a copy intact first, and raised the epochs at the first write. Ignoring their saved epoch would let a store that was upgraded in between reuse task IDs, so `RecoveryLock` counts it as an unfinished recovery until the shards have that epoch.
+  A first attempt compared the epochs when the state was opened, and raised a false alarm in its test: a stop does not flush the state, so only the replay of the log tells.
+- The command used to check its addresses against the members that running replicas report. With only copies none runs, so a waiting replica now reports the members of its survey.
+
+`Recovery` had branched on ten booleans. It is now a state machine, with a [diagram](../docs/store-internals.md#recovery), and each transition is asserted.
+The reproduction scripts that start from copies of all replicas were run as copies with the command added, and with unchanged checks.
 
 ## Detecting an old disk
 
@@ -84,7 +92,7 @@ Each defect was planted alone:
 
 | Defect | Caught by |
 |---|---|
-| No marker check | `waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites`, `recoversWhenEveryDiskIsACopyOnceAllArePresent` |
+| No marker check | `waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites`, `waitsForAnOperatorAndLosesNothingWhenEveryDiskIsMoved` |
 | No witness check | `detectsARollbackInPlaceThroughAPeerThatSawItsAcknowledgments` |
 | Votes ignore the floor | `electsNoIncompleteLogWhileStillCatchingUp` |
 | One intact answer is enough | `waitsForTheOnlyOtherReplicaThatHasTheConfirmedWrites` |

@@ -124,11 +124,7 @@ class DataLossHistoryTest {
         cluster.stopNodes(set);
         for (Replica replica : set.subList(1, set.size())) replica.deleteData();
         cluster.startStoppedNodes();
-        CommandOutcome outcome;
-        do {
-            outcome = runCommand("store", "recover", addressOption, "--accept-data-loss");
-        } while (outcome.output().contains("no replica is waiting"));
-        outcome.assertSuccess("has recovered");
+        runCommand("store", "recover", addressOption, "--accept-data-loss").assertSuccess("has recovered");
         cluster.startBroker();
         return loss;
     }
@@ -154,6 +150,11 @@ class DataLossHistoryTest {
         cluster.stopNodes(set);
         for (Replica replica : set) replica.returnToCopy();
         cluster.startStoppedNodes();
+        CommandOutcome refusal =
+                runCommand("store", "recover", "--address=" + joinAddresses(set.subList(0, 2)), "--accept-data-loss");
+        assertTrue(refusal.output().contains("must list every replica"), refusal.output());
+        runCommand("store", "recover", "--address=" + joinAddresses(set), "--accept-data-loss")
+                .assertSuccess("has recovered");
         cluster.startBroker();
         return loss;
     }

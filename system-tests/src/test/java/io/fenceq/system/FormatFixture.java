@@ -54,10 +54,10 @@ final class FormatFixture {
                         record.toBuilder()
                                 .setMarkerIdentity(identity.toString())
                                 .build());
-        for (Path identityDirectory : listIdentityDirectories(raftDirectory)) {
-            Path progressMarker = identityDirectory.getParent();
-            String checksum = Integer.toUnsignedString(
-                    Disk.computeCrc(UTF_8.encode(FileIdentity.readIdentity(identityDirectory))));
+        for (Path identityFile : listIdentityFiles(raftDirectory)) {
+            Path progressMarker = identityFile.getParent();
+            String checksum =
+                    Integer.toUnsignedString(Disk.computeCrc(UTF_8.encode(FileIdentity.readIdentity(identityFile))));
             Files.move(
                     progressMarker,
                     progressMarker.resolveSibling(
@@ -65,10 +65,10 @@ final class FormatFixture {
         }
     }
 
-    /** Returns the empty directory inside each progress marker. The marker's name has the checksum of its identity. */
-    private static List<Path> listIdentityDirectories(Path directory) throws IOException {
+    /** Returns the file, or in 0.4.1 the directory, inside each progress marker. The marker's name has the checksum of its identity. */
+    private static List<Path> listIdentityFiles(Path directory) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(path -> path.endsWith("identity") && Files.isDirectory(path))
+            return paths.filter(path -> path.getFileName().toString().startsWith("identity"))
                     .toList();
         }
     }
@@ -130,8 +130,6 @@ final class FormatFixture {
                 output.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
                 Files.copy(file, output);
             }
-            for (Path path : listIdentityDirectories(directory))
-                output.putNextEntry(new ZipEntry(directory.relativize(path) + "/"));
         }
     }
 

@@ -1,14 +1,22 @@
 package io.fenceq.cli.store;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
+
 import io.fenceq.cli.backup.DataLossWriter;
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.NodeStatus;
+import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -18,14 +26,17 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
-        description = "After a majority of the replicas have permanently lost their data, continue from what remains.")
+        description =
+                "Continue from what remains after a majority of the replicas have lost their data, or were moved or restored from copies.")
 final class StoreRecoverCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final long POLL_INTERVAL_MILLIS = 100;
     private static final String CONSEQUENCES = """
-            The remaining replica may lack any write that only the lost replicas had stored:
+            The remaining logs may lack any write that only the lost or original disks had stored:
             - Confirmed tasks may be lost, and completed tasks may run again.
             - Epochs and attempt numbers jump ahead, so that no task ID, receipt or fencing token is used again.
             If a lost disk can still be brought back, start its node with it instead; then nothing is lost.
+            If replicas were added after the copies were made, start those first.
             Stop all brokers first.""";
 
     @Option(
@@ -33,7 +44,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
             required = true,
             split = ",",
             paramLabel = "HOST:PORT",
-            description = "All replicas. They must be running, the lost ones with empty directories.")
+            description = "All replicas. They must be running, the lost ones with empty directories or copies.")
     List<String> addresses = List.of();
 
     @Option(names = "--accept-data-loss", description = "Recover. Without it, only show what may be lost.")
@@ -53,10 +64,14 @@ final class StoreRecoverCommand implements Callable<Integer> {
 
         ClusterDescription cluster = describeReplicaSet(admin);
         admin = admin.withExpectedNodes(cluster.replicas());
+        Map<String, NodeStatus> statusByAddress = waitForSurveys(admin);
+        checkEveryReplicaIsListed(statusByAddress.values());
         boolean isRecoveryNeeded = hasOutdatedCopies;
         for (String address : addresses) {
-            List<String> findings =
-                    new ArrayList<>(admin.recoverMajority(address, /* isLossAccepted= */ false, TIMEOUT));
+            List<String> findings = requireNonNull(statusByAddress.get(address)).groups().stream()
+                    .map(GroupStatus::majorityLoss)
+                    .filter(Objects::nonNull)
+                    .collect(toCollection(ArrayList::new));
             if (admin.isRecoveryLocked(address, TIMEOUT)) findings.add("an earlier recovery is unfinished");
             findings.forEach(finding -> System.out.println(address + ": " + finding));
             isRecoveryNeeded |= !findings.isEmpty();
@@ -75,7 +90,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
 
         // Any replica can become the leader, so all of them refuse brokers before the first one resumes.
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ true, TIMEOUT);
-        for (String address : addresses) admin.recoverMajority(address, /* isLossAccepted= */ true, TIMEOUT);
+        for (String address : addresses) admin.acceptDataLoss(address, TIMEOUT);
         System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
         DataLossWriter.markShards(cluster, tls.loadSecurity());
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);
@@ -88,24 +103,39 @@ final class StoreRecoverCommand implements Callable<Integer> {
                 .allMatch(group -> group.leaderName() != null);
     }
 
-    /** Fails unless the addresses belong to one replica set, and cover all of its replicas. */
+    /** Fails unless the addresses belong to one replica set. */
     private ClusterDescription describeReplicaSet(StoreAdmin admin) throws IOException, InterruptedException {
         ClusterDescription cluster = admin.describeCluster(addresses.get(0), TIMEOUT);
-        Set<String> missingNames = new TreeSet<>();
-        Set<String> listedNames = new TreeSet<>();
         for (String address : addresses) {
-            NodeStatus status = admin.getStatus(address, TIMEOUT);
             if (admin.describeCluster(address, TIMEOUT).layout().clusterId()
                     != cluster.layout().clusterId()) {
                 throw new IOException(address + " and " + addresses.get(0)
                         + " are in different replica sets; recover one set at a time");
             }
-            listedNames.add(status.nodeName());
-            missingNames.addAll(status.replicaNames());
         }
-        missingNames.removeAll(listedNames);
+        return cluster;
+    }
+
+    /** A replica that has just started needs a moment to find a loss. Returns the last statuses after a timeout. */
+    private Map<String, NodeStatus> waitForSurveys(StoreAdmin admin) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (true) {
+            Map<String, NodeStatus> statusByAddress = new HashMap<>();
+            for (String address : addresses) statusByAddress.put(address, admin.getStatus(address, TIMEOUT));
+            boolean areSurveysComplete = statusByAddress.values().stream()
+                    .flatMap(status -> status.groups().stream())
+                    .allMatch(group -> group.canServeReads() || group.majorityLoss() != null);
+            if (areSurveysComplete || System.nanoTime() - deadlineNanos > 0) return statusByAddress;
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
+
+    /** An unlisted replica would get no recovery lock, and could serve brokers before the epochs are raised. */
+    private static void checkEveryReplicaIsListed(Collection<NodeStatus> statuses) throws IOException {
+        Set<String> missingNames = new TreeSet<>();
+        statuses.forEach(status -> missingNames.addAll(status.getReplicaNames()));
+        statuses.forEach(status -> missingNames.remove(status.nodeName()));
         if (!missingNames.isEmpty())
             throw new IOException("--address must list every replica, but lacks " + missingNames);
-        return cluster;
     }
 }

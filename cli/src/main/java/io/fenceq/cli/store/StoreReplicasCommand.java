@@ -51,7 +51,7 @@ final class StoreReplicasCommand implements Callable<Integer> {
         if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
             admin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
         }
-        admin.getStatus(address, STATUS_TIMEOUT).replicaNames().forEach(System.out::println);
+        admin.getStatus(address, STATUS_TIMEOUT).getReplicaNames().forEach(System.out::println);
         return 0;
     }
 }

@@ -48,7 +48,7 @@ final class StoreVerifyCommand implements Callable<Integer> {
                         + " are in different replica sets; verify one set at a time");
             }
         }
-        List<String> replicaNames = status.replicaNames();
+        List<String> replicaNames = status.getReplicaNames();
         // Only a leader compares checksums, and it need not be among the given addresses.
         ClusterDescription cluster = admin.describeCluster(addresses.get(0), STATUS_TIMEOUT);
         admin = admin.withExpectedNodes(cluster.replicas());

@@ -132,8 +132,9 @@ class StoreHttpServerTest {
     }
 
     private static CompletableFuture<NodeReport> createReport(String... unmetConditions) {
-        var group = new NodeStatus.GroupStatus(true, 3, "s0", 9, true, new CatchUpStatus(true, 0, 0));
-        var status = new NodeStatus("s0", 1, false, new NodeStatus.DiskSpace(1, 2), List.of("s0"), List.of(group));
+        var group =
+                new NodeStatus.GroupStatus(true, 3, "s0", 9, true, new CatchUpStatus(true, 0, 0), List.of("s0"), null);
+        var status = new NodeStatus("s0", 1, false, new NodeStatus.DiskSpace(1, 2), List.of(group));
         return CompletableFuture.completedFuture(new NodeReport(status, List.of(unmetConditions), 2, 2_000_000));
     }
 }

@@ -9,7 +9,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -34,15 +33,11 @@ final class DataDirectory implements AutoCloseable {
     private final File directory;
     private final long quotaBytes;
     private final FileChannel lockFile;
-    private final Path recoveryLockFile;
-    private volatile boolean isRecoveryLocked;
 
     private DataDirectory(File directory, long quotaBytes, FileChannel lockFile) {
         this.directory = directory;
         this.quotaBytes = quotaBytes;
         this.lockFile = lockFile;
-        recoveryLockFile = directory.toPath().resolve("recovery-lock");
-        isRecoveryLocked = Files.exists(recoveryLockFile);
     }
 
     /** Creates {@code path} if necessary. The lock ends with {@link #close} or with the process. */
@@ -67,22 +62,6 @@ final class DataDirectory implements AutoCloseable {
         } catch (OverlappingFileLockException e) {
             return false;
         }
-    }
-
-    boolean isRecoveryLocked() {
-        return isRecoveryLocked;
-    }
-
-    void setRecoveryLock(boolean isLocked) throws IOException {
-        if (isLocked) {
-            Files.write(recoveryLockFile, new byte[0]);
-        } else {
-            Files.deleteIfExists(recoveryLockFile);
-        }
-        try (FileChannel channel = FileChannel.open(directory.toPath())) {
-            channel.force(true);
-        }
-        isRecoveryLocked = isLocked;
     }
 
     DiskSpace getDiskSpace() {

@@ -38,7 +38,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -192,10 +191,13 @@ public final class StoreNode implements AutoCloseable {
         consensus.setClientEventLoop(eventLoop);
         consensus.setSlowNodeSource(health::getDrainedName);
 
+        RecoveryLock recoveryLock = new RecoveryLock(path);
+        for (int group = 0; group < groupCount; group++)
+            recoveryLock.requireMinEpoch(states.get(group), listShards(group), consensus.getLegacyMinEpoch(group));
         List<GroupReplica> groups = IntStream.range(0, groupCount)
                 .mapToObj(group -> createReplica(group, consensus, states.get(group)))
                 .toList();
-        Host host = new Host(options, consensus, states, directory, health);
+        Host host = new Host(options, consensus, states, directory, recoveryLock, health);
         StoreServer server = addResource(new StoreServer(eventLoop, security, host, groups, options.writeTimeouts()));
         addResource(TransportServer.bind(
                 eventLoop,
@@ -218,8 +220,13 @@ public final class StoreNode implements AutoCloseable {
                         consensus.listUnmetConditions(),
                         (status, conditions) -> new NodeReport(
                                 status, selectUnmetConditions(host, conditions), syncCount.sum(), syncNanos.sum()));
+        if (options.isSingleReplica() && nodeNames.size() == 1) {
+            addResource(new SingleReplicaRecovery(
+                            options.nodeName(), recoveryLock, consensus, states, this::listShards, onFatalError))
+                    .start();
+        }
         if (!options.isKeptWhenSlow()) health.startProbing(new HealthSubject(consensus, eventLoop));
-        if (directory.isRecoveryLocked()) LOG.warn("Brokers are refused: {}", StoreServer.RECOVERY_LOCK_REASON);
+        if (recoveryLock.hasFile()) LOG.warn("Brokers are refused: {}", StoreServer.RECOVERY_LOCK_REASON);
         if (options.writeTimeouts().rate() > 0) LOG.warn("Fault injection is on: {}", options.writeTimeouts());
     }
 
@@ -235,18 +242,15 @@ public final class StoreNode implements AutoCloseable {
     }
 
     private GroupReplica createReplica(int group, ConsensusHost<List<WriteResult>> consensus, GroupStateMachine state) {
-        IntPredicate isShardOfGroup = shard -> isShardOfGroup(shard, group);
-        List<Integer> shards = IntStream.range(0, options.shardCount())
-                .filter(isShardOfGroup)
+        return new GroupReplica(
+                consensus.getLog(group), state::read, state::getAppliedIndex, shard -> isShardOfGroup(shard, group));
+    }
+
+    private List<Integer> listShards(int group) {
+        return IntStream.range(0, options.shardCount())
+                .filter(shard -> isShardOfGroup(shard, group))
                 .boxed()
                 .toList();
-        var epochRaiser = new EpochRaiser(consensus.getLog(group), state, shards, () -> consensus.getMinEpoch(group));
-        return new GroupReplica(
-                consensus.getLog(group),
-                state::read,
-                state::getAppliedIndex,
-                isShardOfGroup,
-                epochRaiser::ensureMinEpoch);
     }
 
     private boolean isShardOfGroup(int shard, int group) {
@@ -281,6 +285,7 @@ public final class StoreNode implements AutoCloseable {
             ConsensusHost<?> consensus,
             List<GroupStateMachine> states,
             DataDirectory directory,
+            RecoveryLock recoveryLock,
             HealthMonitor health)
             implements StoreHost {
         @Override
@@ -318,7 +323,7 @@ public final class StoreNode implements AutoCloseable {
 
         @Override
         public List<Integer> getPreferredGroups() {
-            return PreferredLeaders.listGroups(options.nodeName(), states.size(), getReplicaNames());
+            return PreferredLeaders.listGroups(options.nodeName(), states.size(), getReplicaNames(0));
         }
 
         @Override
@@ -332,8 +337,8 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public List<String> getReplicaNames() {
-            return consensus.getMembers(0);
+        public List<String> getReplicaNames(int group) {
+            return consensus.getMembers(group);
         }
 
         @Override
@@ -342,23 +347,24 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public List<String> recoverMajority(boolean isLossAccepted) {
-            return consensus.recoverMajority(isLossAccepted);
+        public @Nullable String findMajorityLoss(int group) {
+            return consensus.findMajorityLoss(group);
         }
 
         @Override
-        public CompletableFuture<Void> acceptRollback() {
-            return consensus.acceptRollback();
+        public CompletableFuture<Void> acceptDataLoss() {
+            // A survivor can have been rolled back too, which only the lost disks could show.
+            return consensus.acceptRollback().thenRun(consensus::acceptMajorityLoss);
         }
 
         @Override
         public boolean isRecoveryLocked() {
-            return directory.isRecoveryLocked();
+            return recoveryLock.isLocked();
         }
 
         @Override
         public void setRecoveryLock(boolean isLocked) throws IOException {
-            directory.setRecoveryLock(isLocked);
+            recoveryLock.setLocked(isLocked);
         }
 
         @Override

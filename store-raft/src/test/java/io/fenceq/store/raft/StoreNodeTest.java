@@ -30,6 +30,7 @@ import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
 import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
+import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
 import io.fenceq.store.raft.consensus.recovery.Generations;
@@ -55,6 +56,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreNodeTest {
     private static final int SHARD = 0;
@@ -276,48 +279,91 @@ class StoreNodeTest {
                     List.of("store-3", "store-4"),
                     new StoreAdmin(TransportSecurity.PLAINTEXT)
                             .getStatus(addresses.get(3), TIMEOUT)
-                            .replicaNames());
+                            .getReplicaNames());
         }
     }
 
     @Test
-    void raisesEpochsOnceAboveThoseOfLostWritesWhenEveryDirectoryIsAnOldCopy() throws Exception {
-        try (StoreCluster cluster = new StoreCluster(directory, UnaryOperator.identity())) {
-            cluster.startAndInitialize();
-            BlockingStore store = connectAndAcquire(cluster);
+    void singleReplicaRaisesEpochsOnceAboveThoseOfLostWritesAfterEachStartFromACopy() throws Exception {
+        Path dataDirectory = directory.resolve("single");
+        String address = LoopbackPorts.reserveAddress();
+        var options = StoreNodeOptions.newBuilder(dataDirectory, "store-0", Map.of("store-0", address))
+                .setSingleReplica(true)
+                .setGroupCount(2)
+                .setMemoryBudgetBytes(64 << 20);
+        try (StoreCluster cluster = new StoreCluster(directory, unused -> options)) {
+            cluster.startNode("store-0");
+            new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, TIMEOUT);
+            BlockingStore store = new BlockingStore(cluster.connect(List.of(address)), cluster.clientLoop);
+            assertInstanceOf(
+                    WriteResult.Acquired.class,
+                    store.write(new WriteOperation.AcquireLease(SHARD, OWNER, 0, "test", 0)));
             commitRows(store, 3);
-            long lostEpoch = 1;
-            waitUntilIntact(cluster);
-            for (String name : NODE_NAMES) cluster.stopNode(name);
-            for (String name : NODE_NAMES)
-                TestFiles.copyDirectory(directory.resolve(name), directory.resolve(name + "-copy"));
+            cluster.stopNode("store-0");
+            TestFiles.copyDirectory(dataDirectory, directory.resolve("copy"));
 
-            // The second restore of the same copies loses what the first one led to.
+            // The second restore of the same copy loses what the first one led to.
+            long lostEpoch = 1;
             for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-                for (String name : NODE_NAMES)
-                    TestFiles.copyDirectory(directory.resolve(name + "-copy"), directory.resolve(name));
-                for (String name : NODE_NAMES) cluster.startNode(name);
-                waitUntilIntact(cluster);
+                TestFiles.copyDirectory(directory.resolve("copy"), dataDirectory);
+                cluster.startNode("store-0");
                 LeaseRecord lease = readLease(store, SHARD);
-                assertTrue(
-                        lease.epoch() > lostEpoch + 10
-                                && readLease(store, SHARD + 1).epoch() > lostEpoch + 10,
-                        lease::toString);
+                assertTrue(lease.epoch() > lostEpoch + 10, lease::toString);
+                assertTrue(readLease(store, SHARD + 1).epoch() > lostEpoch + 10);
                 assertEquals(lastSequence, DataLossMarker.getSequenceBeforeMarker(lease));
                 var marker = (ReadResult.Values) store.read(new ReadOperation.Get(
                         SHARD, lease.tenureEpoch(), lease.lastSequence(), List.of(DataLossMarker.createKey())));
                 assertEquals(
                         lease.epoch(),
                         DataLossMarker.decodeEpoch(marker.values().get(0)));
-                for (String name : NODE_NAMES) {
-                    cluster.stopNode(name);
-                    lostEpoch = readLease(store, SHARD).epoch();
-                    cluster.startNode(name);
-                }
-                for (String name : NODE_NAMES) cluster.stopNode(name);
+                lostEpoch = lease.epoch();
+                cluster.stopNode("store-0");
+            }
+            cluster.startNode("store-0");
+            assertEquals(lostEpoch, readLease(store, SHARD).epoch());
+        }
+    }
+
+    /** Releases up to 0.4.1 made copies intact, and raised the epochs only at the first write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesCopiesThatAnEarlierReleaseResumedOnlyIfTheirEpochsWereRaised(boolean areEpochsRaised) throws Exception {
+        try (StoreCluster cluster =
+                new StoreCluster(directory, options -> options.setGroupCount(1).setShardCount(1))) {
+            cluster.startAndInitialize();
+            BlockingStore store = connectAndAcquire(cluster);
+            commitRows(store, 1);
+            long epoch = readLease(store, SHARD).epoch();
+            StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
+            NODE_NAMES.forEach(cluster::stopNode);
+            for (String name : NODE_NAMES) {
+                Path voteFile = getGenerationFile(name).resolveSibling("vote");
+                VoteRecord.Builder vote = Disk.readRecord(voteFile, VoteRecord.parser()).toBuilder();
+                new Disk()
+                        .writeRecord(
+                                voteFile,
+                                vote.setLegacyMinEpoch(areEpochsRaised ? epoch : epoch + 1)
+                                        .build());
             }
             for (String name : NODE_NAMES) cluster.startNode(name);
-            assertEquals(lostEpoch, readLease(store, SHARD).epoch());
+
+            List<String> addresses = cluster.getAddresses();
+            // Every replica has replayed its log once it has a checksum.
+            BlockingStore.retryUntil(
+                    () -> assertDoesNotThrow(() -> admin.compareChecksums(addresses, 0, TIMEOUT)),
+                    report -> report.checksumByNode().size() == 3);
+            for (String address : addresses) assertEquals(!areEpochsRaised, admin.isRecoveryLocked(address, TIMEOUT));
+
+            Store recoveryStore = RaftStoreClient.connectForRecovery(
+                            cluster.clientLoop,
+                            TransportSecurity.PLAINTEXT,
+                            admin.describeCluster(addresses.get(0), TIMEOUT))
+                    .join();
+            assertInstanceOf(
+                    WriteResult.Acquired.class,
+                    new BlockingStore(recoveryStore, cluster.clientLoop)
+                            .write(new WriteOperation.AcquireLease(SHARD, OWNER + 1, epoch, "recovery", 0)));
+            assertEquals(epoch + 1, readLease(store, SHARD).epoch());
         }
     }
 
@@ -327,7 +373,7 @@ class StoreNodeTest {
             cluster.startAndInitialize();
             StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
             String firstAddress = cluster.getAddresses().get(0);
-            assertThrows(IOException.class, () -> admin.recoverMajority(firstAddress, true, Duration.ofMillis(200)));
+            assertThrows(IOException.class, () -> admin.acceptDataLoss(firstAddress, Duration.ofMillis(200)));
             for (String address : cluster.getAddresses()) admin.setRecoveryLock(address, true, TIMEOUT);
             for (String name : NODE_NAMES) {
                 cluster.stopNode(name);
@@ -385,7 +431,7 @@ class StoreNodeTest {
             StoreAdmin admin = new StoreAdmin(TransportSecurity.PLAINTEXT);
             String survivorAddress = cluster.getAddresses().get(0);
             admin.setRecoveryLock(survivorAddress, true, TIMEOUT);
-            admin.recoverMajority(survivorAddress, true, TIMEOUT);
+            admin.acceptDataLoss(survivorAddress, TIMEOUT);
 
             BlockingStore.retryUntil(() -> readSavedPair("store-0", "store-1"), pair -> pair.getOwn() > lostGeneration);
         }

@@ -82,17 +82,9 @@ public final class StoreAdmin {
         callNode(address, new Request<>(Messages.CHANGE_REPLICAS, encoder, body -> true, timeout), timeout);
     }
 
-    /** Describes each group of the node that has lost its majority, and lets those continue if {@code isLossAccepted}. */
-    public List<String> recoverMajority(String address, boolean isLossAccepted, Duration timeout)
-            throws IOException, InterruptedException {
-        return callNode(
-                address,
-                new Request<>(
-                        Messages.RECOVER_MAJORITY,
-                        body -> body.writeBoolean(isLossAccepted),
-                        Lists::readStrings,
-                        timeout),
-                timeout);
+    /** Lets the node's groups continue after the loss of a majority. Requires its recovery lock. */
+    public void acceptDataLoss(String address, Duration timeout) throws IOException, InterruptedException {
+        callNode(address, new Request<>(Messages.ACCEPT_DATA_LOSS, body -> {}, body -> true, timeout), timeout);
     }
 
     public ClusterDescription describeCluster(String address, Duration timeout)

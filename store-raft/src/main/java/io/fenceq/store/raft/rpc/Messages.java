@@ -50,8 +50,8 @@ public final class Messages {
     /** Request: a group index (4 bytes), an export ID (8), a shard (4) and the first key. The reply is an ExportChunk. */
     public static final byte READ_EXPORT = 11;
 
-    /** Request: whether to accept data loss (1 byte). The reply describes each group that waits for that (strings). */
-    public static final byte RECOVER_MAJORITY = 12;
+    /** Lets the groups continue after a loss. Requires the recovery lock. The request and the reply are empty. */
+    public static final byte ACCEPT_DATA_LOSS = 12;
 
     /** Request. The reply tells whether the node refuses brokers' reads and writes until a recovery ends (1 byte). */
     public static final byte GET_RECOVERY_LOCK = 13;

@@ -11,36 +11,46 @@ import org.jspecify.annotations.Nullable;
  * One store node's status, for tools.
  *
  * @param clusterId 0 until the node has joined an initialized cluster
- * @param replicaNames the replicas of group 0, as far as this node's log has them
  */
 public record NodeStatus(
-        String nodeName,
-        long clusterId,
-        boolean isSpaceLow,
-        DiskSpace diskSpace,
-        List<String> replicaNames,
-        List<GroupStatus> groups) {
+        String nodeName, long clusterId, boolean isSpaceLow, DiskSpace diskSpace, List<GroupStatus> groups) {
     /** Of the file system that holds the data directory. */
     public record DiskSpace(long freeBytes, long totalBytes) {}
 
-    /** {@code canServeReads} is false while the replica recovers from an empty or old disk. */
+    /**
+     * The state of this node's replica of one group.
+     *
+     * @param canServeReads false while the replica recovers from an empty or old disk
+     * @param replicaNames the group's members, sorted, as far as this node knows them
+     * @param majorityLoss what remains, while the replica waits for {@code store recover}
+     */
     public record GroupStatus(
             boolean isLeader,
             long term,
             @Nullable String leaderName,
             long appliedIndex,
             boolean canServeReads,
-            CatchUpStatus catchUp) {}
+            CatchUpStatus catchUp,
+            List<String> replicaNames,
+            @Nullable String majorityLoss) {}
 
     /** Returns whether the node has caught up in every group. */
     public boolean isCaughtUp() {
         return groups.stream().allMatch(group -> group.catchUp().isCaughtUp());
     }
 
+    /** Returns the replicas of any group, sorted. The groups differ while a change is partly applied. */
+    public List<String> getReplicaNames() {
+        return groups.stream()
+                .flatMap(group -> group.replicaNames().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     public ByteBuf encode(ByteBuf output) {
         Frames.writeString(output, nodeName).writeLong(clusterId).writeBoolean(isSpaceLow);
         output.writeLong(diskSpace.freeBytes()).writeLong(diskSpace.totalBytes());
-        Lists.writeStrings(output, replicaNames);
         return Lists.writeList(output, groups, group -> {
             output.writeBoolean(group.isLeader()).writeLong(group.term());
             Frames.writeString(output, Strings.nullToEmpty(group.leaderName()));
@@ -49,6 +59,8 @@ public record NodeStatus(
             output.writeBoolean(catchUp.isCaughtUp())
                     .writeLong(catchUp.copiedBytes())
                     .writeLong(catchUp.checkpointBytes());
+            Lists.writeStrings(output, group.replicaNames());
+            Frames.writeString(output, Strings.nullToEmpty(group.majorityLoss()));
         });
     }
 
@@ -58,7 +70,6 @@ public record NodeStatus(
                 input.readLong(),
                 input.readBoolean(),
                 new DiskSpace(input.readLong(), input.readLong()),
-                Lists.readStrings(input),
                 Lists.readList(
                         input,
                         () -> new GroupStatus(
@@ -67,6 +78,8 @@ public record NodeStatus(
                                 Strings.emptyToNull(Frames.readString(input)),
                                 input.readLong(),
                                 input.readBoolean(),
-                                new CatchUpStatus(input.readBoolean(), input.readLong(), input.readLong()))));
+                                new CatchUpStatus(input.readBoolean(), input.readLong(), input.readLong()),
+                                Lists.readStrings(input),
+                                Strings.emptyToNull(Frames.readString(input)))));
     }
 }

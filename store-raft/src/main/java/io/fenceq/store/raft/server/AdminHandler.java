@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,21 +80,10 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
                         (exportId, output) -> output.writeLong(exportId));
             case Messages.READ_EXPORT ->
                 replyWhenDone(connection, requestId, exports.readChunk(body), ExportChunk::encode);
-            case Messages.RECOVER_MAJORITY -> {
-                boolean isLossAccepted = body.readBoolean();
-                checkArgument(
-                        !isLossAccepted || host.isRecoveryLocked(),
-                        "accepting a loss requires the recovery lock; use this release's `fenceq store recover`");
-                if (isLossAccepted)
-                    startAuditRecord(connection, "recoverMajority", null).log("Operator action");
-                // A survivor can have been rolled back too, which only the lost disks could show.
-                CompletableFuture<Void> rollback =
-                        isLossAccepted ? host.acceptRollback() : CompletableFuture.completedFuture(null);
-                replyWhenDone(
-                        connection,
-                        requestId,
-                        rollback.thenApply(unused -> host.recoverMajority(isLossAccepted)),
-                        (findings, output) -> Lists.writeStrings(output, findings));
+            case Messages.ACCEPT_DATA_LOSS -> {
+                checkArgument(host.isRecoveryLocked(), "accepting a loss requires the recovery lock");
+                startAuditRecord(connection, "recoverMajority", null).log("Operator action");
+                replyWhenDone(connection, requestId, host.acceptDataLoss(), (result, output) -> {});
             }
             case Messages.GET_RECOVERY_LOCK ->
                 connection.send(startResult(requestId).writeBoolean(host.isRecoveryLocked()));
@@ -124,8 +114,10 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
                 host.getClusterId(),
                 host.isSpaceLow(),
                 host.getDiskSpace(),
-                host.getReplicaNames(),
-                groups.stream().map(GroupReplica::getStatus).toList());
+                IntStream.range(0, groups.size())
+                        .mapToObj(group -> groups.get(group)
+                                .createStatus(host.getReplicaNames(group), host.findMajorityLoss(group)))
+                        .toList());
     }
 
     private static void encodeChecksums(ChecksumReport report, ByteBuf output) {

@@ -8,7 +8,6 @@ import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,7 @@ public record GroupReplica(
         ReplicatedLog<List<WriteResult>> log,
         StateReader state,
         LongSupplier appliedIndex,
-        IntPredicate isShardOfGroup,
-        BooleanSupplier acceptsWrites) {
+        IntPredicate isShardOfGroup) {
     /** Reads the local state, from any thread. */
     public interface StateReader {
         /**
@@ -47,13 +45,15 @@ public record GroupReplica(
         return log.isLeader() && log.getTerm() == term ? term : NodeState.NOT_LEADER;
     }
 
-    GroupStatus getStatus() {
+    GroupStatus createStatus(List<String> replicaNames, @Nullable String majorityLoss) {
         return new GroupStatus(
                 log.isLeader(),
                 log.getTerm(),
                 log.getLeaderName(),
                 appliedIndex.getAsLong(),
                 log.canServeReads(),
-                log.getCatchUpStatus());
+                log.getCatchUpStatus(),
+                replicaNames,
+                majorityLoss);
     }
 }

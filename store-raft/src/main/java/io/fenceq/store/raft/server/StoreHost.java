@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link StoreServer} needs from the rest of its node. No method blocks unless it says so. */
 public interface StoreHost {
@@ -35,7 +36,8 @@ public interface StoreHost {
         return getReplicas().stream().map(Endpoint::address).toList();
     }
 
-    List<String> getReplicaNames();
+    /** Returns the names, sorted, or none while this replica is suspect and has no survey. */
+    List<String> getReplicaNames(int group);
 
     /** Returns the groups whose preferred leader is this node. */
     List<Integer> getPreferredGroups();
@@ -54,11 +56,12 @@ public interface StoreHost {
 
     DiskSpace getDiskSpace();
 
-    /** See {@link io.fenceq.store.raft.consensus.host.ConsensusHost#recoverMajority}. */
-    List<String> recoverMajority(boolean isLossAccepted);
+    /** Describes what remains if this replica of {@code group} waits because no majority is intact, or returns null. */
+    @Nullable
+    String findMajorityLoss(int group);
 
-    /** See {@link io.fenceq.store.raft.consensus.host.ConsensusHost#acceptRollback}. */
-    CompletableFuture<Void> acceptRollback();
+    /** Lets every group continue after the loss of a majority, or after an undetected rollback. Can be retried. */
+    CompletableFuture<Void> acceptDataLoss();
 
     /** Returns whether a recovery has started and has not yet raised the epochs, so that brokers must wait. */
     boolean isRecoveryLocked();

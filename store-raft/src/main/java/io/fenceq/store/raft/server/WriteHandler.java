@@ -40,10 +40,6 @@ final class WriteHandler {
     void handleWrite(Connection connection, long requestId, GroupReplica group, ByteBuf request) {
         ByteBuffer command = ByteBuffer.wrap(ByteBufUtil.getBytes(request));
         int operationCount = WriteCodec.validateRequest(Unpooled.wrappedBuffer(command), group.isShardOfGroup());
-        if (!group.acceptsWrites().getAsBoolean()) {
-            connection.send(Messages.encodeRetry(requestId, "the group's epochs are not raised yet"));
-            return;
-        }
         Reply reply = new Reply(connection, requestId);
         if (timeoutInjector.drawTimeout() && group.log().isLeader()) {
             // A late proposal does not depend on the connection, so it also happens after the sender has exited.

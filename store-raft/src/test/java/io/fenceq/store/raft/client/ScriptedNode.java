@@ -60,7 +60,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
         this.state = state;
         this.replicas = replicas;
         name = "node-" + replicas.size();
-        GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT, () -> true);
+        GroupReplica group = new GroupReplica(this, this::read, () -> 0, shard -> shard < SHARD_COUNT);
         server = new StoreServer(eventLoop, TransportSecurity.PLAINTEXT, this, List.of(group), timeouts);
         transport = TransportServer.bind(
                 eventLoop, TransportSecurity.PLAINTEXT, "127.0.0.1:0", this::getClusterId, getNodeName(), peer -> {
@@ -198,7 +198,7 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
-    public List<String> getReplicaNames() {
+    public List<String> getReplicaNames(int group) {
         return List.of();
     }
 
@@ -208,12 +208,12 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     }
 
     @Override
-    public List<String> recoverMajority(boolean isLossAccepted) {
-        return List.of();
+    public String findMajorityLoss(int group) {
+        return null;
     }
 
     @Override
-    public CompletableFuture<Void> acceptRollback() {
+    public CompletableFuture<Void> acceptDataLoss() {
         throw new UnsupportedOperationException();
     }
 

@@ -42,9 +42,14 @@ public class Disk {
         }
     }
 
-    /** Renames {@code source} within its directory, replacing {@code target}. */
-    public final void renameFile(Path source, Path target) throws IOException {
+    /** Renames {@code source} atomically, without an fsync. */
+    public void movePath(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Renames {@code source} durably within its directory, replacing {@code target}. */
+    public final void renameFile(Path source, Path target) throws IOException {
+        movePath(source, target);
         syncDirectory(target.resolveSibling("."));
     }
 

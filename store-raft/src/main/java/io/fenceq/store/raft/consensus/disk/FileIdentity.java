@@ -1,8 +1,10 @@
 package io.fenceq.store.raft.consensus.disk;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.function.Predicate;
 
@@ -12,6 +14,15 @@ import java.util.function.Predicate;
  */
 public final class FileIdentity {
     private FileIdentity() {}
+
+    /** Creates an empty file durably, and returns its identity. On overlayfs, a directory's inode can change at each mount. */
+    public static String createFile(Path path, Disk disk) throws IOException {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            file.force(true);
+        }
+        disk.syncDirectory(path.resolveSibling("."));
+        return readIdentity(path);
+    }
 
     public static String readIdentity(Path path) throws IOException {
         return formatIdentity(path, hasBirthTime(path) ? "creationTime" : "unix:ctime");
@@ -25,8 +36,10 @@ public final class FileIdentity {
 
     /** In place of an unknown birth time the JVM returns 0 or the modification time, which copies preserve. */
     private static boolean hasBirthTime(Path path) throws IOException {
-        Object device = Files.getAttribute(path, "unix:dev");
-        for (Path file = path.toRealPath();
+        // On overlayfs, a file can have another device than its directory.
+        Path directory = path.resolveSibling(".").toRealPath();
+        Object device = Files.getAttribute(directory, "unix:dev");
+        for (Path file = directory;
                 file != null && Files.getAttribute(file, "unix:dev").equals(device);
                 file = file.getParent()) {
             BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);

@@ -13,6 +13,7 @@ import io.fenceq.store.raft.consensus.library.RaftLibrary;
 import io.fenceq.store.raft.consensus.log.Tuning;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.node.NodeIdentity;
+import io.fenceq.store.raft.consensus.recovery.RecoveryState;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.HandshakeException;
@@ -22,7 +23,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -138,15 +138,28 @@ public final class ConsensusHost<R> implements AutoCloseable {
         return groups.stream().anyMatch(RaftGroup::isInitializing);
     }
 
-    /**
-     * Describes each group in which this replica waits because a majority has lost its data. If {@code isLossAccepted},
-     * those groups continue from the longest remaining log. The acceptance does not extend to a later loss.
-     */
-    public List<String> recoverMajority(boolean isLossAccepted) {
-        return groups.stream()
-                .map(group -> group.recoverMajority(isLossAccepted))
-                .filter(Objects::nonNull)
-                .toList();
+    public RecoveryState getRecoveryState(int group) {
+        return groups.get(group).getRecoveryState();
+    }
+
+    /** Describes what remains if this replica of {@code group} waits because no majority is intact, or returns null. */
+    public @Nullable String findMajorityLoss(int group) {
+        return groups.get(group).findMajorityLoss();
+    }
+
+    /** Lets each waiting group continue from the longest remaining log. The acceptance does not extend to a later loss. */
+    public void acceptMajorityLoss() {
+        groups.forEach(RaftGroup::acceptMajorityLoss);
+    }
+
+    /** Returns the epoch to which a release up to 0.4.1 had to raise every shard of {@code group}, or 0. */
+    public long getLegacyMinEpoch(int group) {
+        return groups.get(group).getLegacyMinEpoch();
+    }
+
+    /** Returns whether this replica of {@code group} is suspect only because its directory is a copy. */
+    public boolean isCopy(int group) {
+        return groups.get(group).isCopy();
     }
 
     /** Lets every group continue after an undetected rollback, in a term above those of the lost writes. Can be retried. */
@@ -194,11 +207,6 @@ public final class ConsensusHost<R> implements AutoCloseable {
 
     public CompletableFuture<Long> whenClusterKnown() {
         return identity.whenClusterKnown();
-    }
-
-    /** Returns the epoch that every shard of {@code group} must reach before the next write, or 0. */
-    public long getMinEpoch(int group) {
-        return groups.get(group).getMinEpoch();
     }
 
     public ReplicatedLog<R> getLog(int group) {

@@ -39,6 +39,8 @@ import io.fenceq.store.raft.consensus.network.PeerNetwork;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.recovery.Generations;
 import io.fenceq.store.raft.consensus.recovery.Recovery;
+import io.fenceq.store.raft.consensus.recovery.RecoveryState;
+import io.fenceq.store.raft.consensus.recovery.VoteState;
 import io.fenceq.store.raft.consensus.status.Readiness;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import io.fenceq.store.raft.consensus.storage.GenerationFile;
@@ -124,7 +126,6 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         this.recovery = new Recovery(
                 context.group(),
                 context.getNodeName(),
-                context.options().isSingleReplica(),
                 files,
                 generations,
                 poller,
@@ -387,9 +388,27 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 && context.identity().getInitialMembers().contains(context.getNodeName());
     }
 
+    RecoveryState getRecoveryState() {
+        return recovery.getState();
+    }
+
     @Nullable
-    String recoverMajority(boolean isLossAccepted) {
-        return recovery.recoverMajority(isLossAccepted);
+    String findMajorityLoss() {
+        return recovery.findMajorityLoss();
+    }
+
+    void acceptMajorityLoss() {
+        recovery.acceptMajorityLoss();
+    }
+
+    long getLegacyMinEpoch() {
+        VoteState votes = files.findVotes();
+        return votes == null ? 0 : votes.getRecord().getLegacyMinEpoch();
+    }
+
+    boolean isCopy() {
+        VoteState votes = files.findVotes();
+        return votes != null && votes.isCopy();
     }
 
     CompletableFuture<Void> acceptRollback() {
@@ -410,13 +429,9 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         }
     }
 
-    long getMinEpoch() {
-        return files.getMinEpoch();
-    }
-
-    /** Returns the members, sorted by name, or none before the replica has started. */
+    /** Returns the members, sorted by name, or none while a suspect replica has no survey. */
     List<String> getMembers() {
-        return running == null ? List.of() : recovery.getMembers();
+        return recovery.getMembers();
     }
 
     /** Returns the addresses of the members in this replica's log, and during a change also those of the old ones. */

@@ -11,10 +11,8 @@ import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.disk.FileIdentity;
 import io.fenceq.store.raft.consensus.members.Zones;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -150,13 +148,10 @@ public final class NodeIdentity {
     /** Replaces the marker file. A crash at any step leaves a record that matches its marker. */
     public synchronized void renewMarker() throws IOException {
         Path marker = directory.resolve(VERSION_2_MARKER_PREFIX + UUID.randomUUID());
-        try (FileChannel file = FileChannel.open(marker, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            file.force(true);
-        }
-        disk.syncDirectory(directory);
+        String markerIdentity = FileIdentity.createFile(marker, disk);
         saveRecord(record.toBuilder()
                 .setMarkerName(marker.getFileName().toString())
-                .setMarkerIdentity(FileIdentity.readIdentity(marker))
+                .setMarkerIdentity(markerIdentity)
                 .build());
         for (Path path : Disk.listFiles(directory)) {
             if (path.getFileName().toString().startsWith(MARKER_PREFIX) && !path.equals(marker)) {

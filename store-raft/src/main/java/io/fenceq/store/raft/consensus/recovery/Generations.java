@@ -31,7 +31,7 @@ public final class Generations {
 
     private final Writer writer;
     private final GenerationRecord.Builder pendingRecord;
-    /** The highest generation of this replica that each peer has reported as saved. Releases up to 0.4.0 report none. */
+    /** The highest generation of this replica that each peer has reported as saved. */
     private final Map<String, Long> acknowledgedGenerationByPeer = new HashMap<>();
 
     private final Set<String> advancedPeers = new HashSet<>();
@@ -98,9 +98,9 @@ public final class Generations {
         return savedRecord.getMinGeneration() == pendingRecord.getMinGeneration();
     }
 
-    /** Returns whether the peer keeps generations, and has yet to save this replica's latest. */
+    /** Returns whether the peer has yet to save this replica's latest. */
     boolean isAcknowledgmentPending(String peerName) {
-        return acknowledgedGenerationByPeer.getOrDefault(peerName, Long.MAX_VALUE) < getPendingGeneration(peerName);
+        return acknowledgedGenerationByPeer.getOrDefault(peerName, 0L) < getPendingGeneration(peerName);
     }
 
     private GenerationPair getPendingPair(String peerName) {

@@ -14,7 +14,7 @@ public interface RecoveryStorage {
     GroupStatus.Builder createStatus();
 
     /** Replaces the log, the vote and the snapshot with those of an empty replica. */
-    VoteState discardFiles() throws IOException;
+    void discardFiles() throws IOException;
 
     /** Replaces the state with an empty one. */
     void discardState() throws IOException;

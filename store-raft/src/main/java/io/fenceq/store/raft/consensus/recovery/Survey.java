@@ -20,39 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param voteFloor a log that ends at or after this entry holds every entry that the replica helped to commit
  * @param memberFloor {@code voteFloor} without the entries that only a removed leader has, if it has stepped down
  * @param isMajorityLost whether so many replicas may have lost data that no log may hold all confirmed writes
- * @param isEveryReplicaACopy whether the group looks as it does after all of its volumes were moved
- * @param minEpoch the highest epoch that the copies propose if every replica is one, and otherwise 0
  * @param members the configuration at {@code voteFloor}
  */
-record Survey(
-        long maxTerm,
-        Position voteFloor,
-        Position memberFloor,
-        boolean isMajorityLost,
-        boolean isEveryReplicaACopy,
-        long minEpoch,
-        List<String> members) {
-    /** Leaves the decision, and the raising of the epochs, to {@code store recover}. */
-    Survey toMajorityLoss() {
-        return new Survey(
-                maxTerm,
-                voteFloor,
-                memberFloor,
-                /* isMajorityLost= */ true,
-                /* isEveryReplicaACopy= */ false,
-                0,
-                members);
-    }
-
-    boolean mayHaveLostWrites() {
-        return isMajorityLost || isEveryReplicaACopy;
-    }
-
+record Survey(long maxTerm, Position voteFloor, Position memberFloor, boolean isMajorityLost, List<String> members) {
     /**
      * Returns null unless the answers cover every quorum that the replica can have been part of: they come from enough
      * intact replicas to intersect each majority, or from all replicas. A leader that has
      * not answered could still count a forgotten acknowledgment, so unless all replicas answer, the latest leader must.
-     * If every replica is a copy, each must also have proposed its minimum epoch. If a replica is damaged, another must
+     * If a replica is damaged, another must
      * have an entry, so that no recovery replaces the only data with none.
      *
      * @param statusByNode the answers, the replica's own status included
@@ -88,28 +63,16 @@ record Survey(
                 .orElseThrow();
         // A candidate that has not answered could still count a forgotten vote in the next term.
         if (!haveAllAnswered && members.contains(nodeName)) maxTerm++;
-        boolean isEveryReplicaACopy =
-                members.stream().allMatch(name -> getStatus(name, statusByNode).getIsCopy());
-        long minEpoch = 0;
-        if (isEveryReplicaACopy) {
-            List<Long> proposedEpochs = members.stream()
-                    .map(name -> getStatus(name, statusByNode).getProposedMinEpoch())
-                    .toList();
-            if (proposedEpochs.contains(0L)) return null;
-            minEpoch = Collections.max(proposedEpochs);
-        }
         // Empty logs alone do not show that the group is new: its first members may have been replaced and emptied.
         boolean hasHistory = newest.getLastEntry().getIndex() > 0
                 || statusByNode.values().stream().anyMatch(GroupStatus::getKnowsOfEntries);
-        boolean isMajorityLost = hasHistory && !isEveryReplicaACopy && hasLostQuorum;
+        boolean isMajorityLost = hasHistory && hasLostQuorum;
 
         return new Survey(
                 maxTerm,
                 newest.getLastEntry(),
                 hasLostQuorum ? newest.getLastEntry() : findMemberFloor(newest, statusByNode),
                 isMajorityLost,
-                isEveryReplicaACopy,
-                minEpoch,
                 newest.getMembersList());
     }
 
@@ -143,7 +106,6 @@ record Survey(
                 .setCondition(Condition.DAMAGED)
                 .clearLastEntry()
                 .clearMembers()
-                .clearIsCopy()
                 .build();
     }
 
@@ -174,11 +136,11 @@ record Survey(
         return intactCount > members.size() - quorum || !conditions.contains(Condition.CONDITION_UNSPECIFIED);
     }
 
-    /** A copy counts as lost, because nothing on its disk tells how old it is, until the group has continued from it. */
+    /** A copy counts as lost, because nothing on its disk tells how old it is. */
     private static boolean hasLostQuorum(List<String> members, Map<String, GroupStatus> statusByNode) {
         long lostCount = members.stream()
                 .map(name -> getStatus(name, statusByNode))
-                .filter(status -> status.getCondition() != Condition.INTACT && !status.getIsSurveyedCopy())
+                .filter(status -> status.getCondition() != Condition.INTACT)
                 .count();
         return lostCount > members.size() / 2;
     }

@@ -41,30 +41,25 @@ public final class VoteState {
         if (candidateName.equals(nodeName) && !isIntact()) {
             throw new IOException("a suspect replica must not vote for itself: term=" + term);
         }
-        updateVote(builder -> builder.setIsResumedCopy(builder.getIsResumedCopy() && term == builder.getTerm())
-                .setTerm(term)
-                .setVotedFor(candidateName));
+        updateVote(builder -> builder.setTerm(term).setVotedFor(candidateName));
     }
 
-    boolean isIntact() {
+    public boolean isIntact() {
         return vote.getIsIntact();
     }
 
-    boolean isCopy() {
+    /** Returns whether the replica is suspect only because its directory is a copy of an intact one. */
+    public boolean isCopy() {
         return vote.getIsCopy();
     }
 
-    void setIntact(boolean isIntact) throws IOException {
-        updateVote(builder -> builder.setIsIntact(isIntact)
-                .clearIsCopy()
-                .clearIsSurveyedCopy()
-                .clearIsResumedCopy());
+    void markAsIntact() throws IOException {
+        updateVote(builder -> builder.setIsIntact(true).clearIsCopy());
     }
 
-    /** Records that the replica has lost entries, so that an empty log does not look like a new group. */
+    /** Also records that the replica has lost entries, so that an empty log does not look like a new group. */
     public void markAsSuspect() throws IOException {
-        recordThatEntriesExist();
-        setIntact(false);
+        updateVote(builder -> builder.setIsIntact(false).clearIsCopy().setKnowsOfEntries(true));
     }
 
     public void setCheckpointIndex(long index) throws IOException {
@@ -84,45 +79,14 @@ public final class VoteState {
         if (Positions.isBefore(getLostProgress(), progress)) updateVote(builder -> builder.setLostProgress(progress));
     }
 
-    /** Makes the replica intact after a survey in which every replica was a copy. */
-    void resumeAsCopy() throws IOException {
-        updateVote(builder ->
-                builder.setIsIntact(true).clearIsCopy().clearIsSurveyedCopy().setIsResumedCopy(true));
-    }
-
-    void markAsSurveyedCopy() throws IOException {
-        updateVote(builder -> builder.setIsSurveyedCopy(true));
-    }
-
-    public long getMinEpoch() {
-        return vote.getMinEpoch();
-    }
-
-    void raiseMinEpoch(long minEpoch) throws IOException {
-        if (minEpoch > getMinEpoch()) updateVote(builder -> builder.setMinEpoch(minEpoch));
-    }
-
-    /** Saves {@code epoch} as the proposal of a copy that has none yet, and otherwise does nothing. */
-    void proposeMinEpoch(long epoch) throws IOException {
-        if (countsAsCopy() && vote.getProposedMinEpoch() == 0)
-            updateVote(builder -> builder.setProposedMinEpoch(epoch));
-    }
-
-    private boolean countsAsCopy() {
-        return vote.getIsCopy() || vote.getIsResumedCopy();
-    }
-
     void recordThatEntriesExist() throws IOException {
         updateVote(builder -> builder.setKnowsOfEntries(true));
     }
 
     /** Makes the replica suspect. A copy of a replica that was not intact holds no more than its original. */
     public void markAsCopy() throws IOException {
-        updateVote(builder -> builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy())
-                .clearIsResumedCopy()
-                .clearIsSurveyedCopy()
-                .clearProposedMinEpoch()
-                .setIsIntact(false));
+        updateVote(builder ->
+                builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy()).setIsIntact(false));
     }
 
     /** Raises the term to {@code term}, and rules out a vote in it, which the replica may have cast and forgotten. */
@@ -142,10 +106,6 @@ public final class VoteState {
     public GroupStatus.Builder createStatus(Position lastEntry) {
         return GroupStatus.newBuilder()
                 .setCondition(isIntact() ? Condition.INTACT : Condition.SUSPECT)
-                .setIsCopy(countsAsCopy())
-                .setIsSurveyedCopy(vote.getIsSurveyedCopy())
-                .setProposedMinEpoch(vote.getProposedMinEpoch())
-                .setMinEpoch(getMinEpoch())
                 .setRecoveryTerm(vote.getRecoveryTerm())
                 .setKnowsOfEntries(vote.getKnowsOfEntries() || lastEntry.getIndex() > 0)
                 .setDurableProgress(getDurableProgress(lastEntry))

@@ -61,10 +61,6 @@ public final class StatusPoller {
                 : GroupStatus.getDefaultInstance();
     }
 
-    public boolean haveAllPeersAnswered() {
-        return responsesByPeer.keySet().containsAll(links.getPeerNames());
-    }
-
     public boolean haveReachablePeersAnswered() {
         return links.getPeerNames().stream()
                 .allMatch(name -> links.isUnreachable(name) || responsesByPeer.containsKey(name));

@@ -54,6 +54,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
         this.context = context;
         this.directory = context.getDirectory();
         Disk disk = context.tuning().disk();
+        // Data of 0.4.0 or earlier can hold these records of a later release, which do not cover its log.
         if (!context.identity().hasProgressMarkers()) {
             SegmentedLog.deleteManifest(directory.resolve(LOG_DIRECTORY));
             Disk.deleteDirectory(directory.resolve(PROGRESS_DIRECTORY));
@@ -121,7 +122,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
         if (loss == null && progress != null) loss = findLoss(progress);
         // A copy of a running node is often in this condition, and remains a copy.
         if (loss == null
-                && !votes.getRecord().getIsCopy()
+                && !votes.isCopy()
                 && state.storedIndex()
                         > Math.max(checkpointIndex, getLastEntry().getIndex())) {
             loss = "the state has applied entry " + Positions.format(state.lastEntry()) + ", but the log in "

@@ -11,10 +11,11 @@ import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.disk.FileIdentity;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class ProgressMarker {
     private static final Pattern NAME_PATTERN = Pattern.compile("v(\\d{1,9})((?:-\\d{1,18})+)");
     private static final int NAME_FIELD_COUNT = 6;
-    /** An empty directory inside the marker, whose change time a rename of the marker preserves. */
-    private static final String IDENTITY_DIRECTORY = "identity";
+    /** Starts the name of an empty file inside the marker, whose change time a rename of the marker preserves. */
+    private static final String IDENTITY_FILE_PREFIX = "identity-";
 
     /** {@code voteSequence} is twice the term, plus 1 if the replica has voted in that term. */
     record Progress(long voteSequence, Position lastEntry, Position committedEntry) {}
@@ -62,12 +63,34 @@ final class ProgressMarker {
                 .splitToStream(name.group(2))
                 .mapToLong(Long::parseLong)
                 .toArray();
-        if (fields.length == NAME_FIELD_COUNT
-                && FileIdentity.hasIdentity(
-                        path.resolve(IDENTITY_DIRECTORY), identity -> computeCrc(identity) == fields[0])) {
-            marker = path;
-            identityCrc = fields[0];
-            progress = new Progress(fields[1], Positions.of(fields[2], fields[3]), Positions.of(fields[4], fields[5]));
+        if (fields.length != NAME_FIELD_COUNT || !hasIdentityFile(path, fields[0])) return;
+        marker = path;
+        progress = new Progress(fields[1], Positions.of(fields[2], fields[3]), Positions.of(fields[4], fields[5]));
+        try {
+            renewIdentity(progress);
+        } catch (AtomicMoveNotSupportedException e) {
+            // Only a directory in a lower layer of overlayfs refuses the rename. Every new upper layer starts from
+            // that same content, so it is a copy of unknown age.
+            marker = null;
+        }
+    }
+
+    private static boolean hasIdentityFile(Path markerPath, long expectedCrc) throws IOException {
+        if (!Files.isDirectory(markerPath)) return false;
+        for (Path file : Disk.listFiles(markerPath)) {
+            if (FileIdentity.hasIdentity(file, identity -> computeCrc(identity) == expectedCrc)) return true;
+        }
+        return false;
+    }
+
+    /** After a crash at any step, the marker's name matches one of its files. */
+    private void renewIdentity(Progress newProgress) throws IOException {
+        String fileName = IDENTITY_FILE_PREFIX + UUID.randomUUID();
+        identityCrc = computeCrc(FileIdentity.createFile(requireNonNull(marker).resolve(fileName), disk));
+        renameMarker(newProgress);
+        disk.syncDirectory(directory);
+        for (Path path : Disk.listFiles(requireNonNull(marker))) {
+            if (!path.endsWith(fileName)) Disk.deleteDirectory(path);
         }
     }
 
@@ -84,13 +107,12 @@ final class ProgressMarker {
     synchronized void saveProgress(Progress newProgress) throws IOException {
         if (marker == null) {
             for (Path path : Disk.listFiles(directory)) Disk.deleteDirectory(path);
-            Path newMarker = directory.resolve("new");
-            disk.createDirectory(newMarker.resolve(IDENTITY_DIRECTORY));
-            identityCrc = computeCrc(FileIdentity.readIdentity(newMarker.resolve(IDENTITY_DIRECTORY)));
-            marker = newMarker;
+            marker = Files.createDirectory(directory.resolve("new"));
+            renewIdentity(newProgress);
+        } else {
+            renameMarker(newProgress);
+            disk.syncDirectory(directory);
         }
-        renameMarker(newProgress);
-        disk.syncDirectory(directory);
     }
 
     /** Does nothing before {@link #saveProgress} has replaced a marker that is not the original. */
@@ -123,7 +145,8 @@ final class ProgressMarker {
                         newProgress.lastEntry().getIndex(),
                         newProgress.committedEntry().getTerm(),
                         newProgress.committedEntry().getIndex());
-        marker = Files.move(requireNonNull(marker), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        disk.movePath(requireNonNull(marker), directory.resolve(name));
+        marker = directory.resolve(name);
         progress = newProgress;
     }
 

@@ -67,11 +67,6 @@ public final class ReplicaFiles implements RecoveryStorage, Closeable {
         return current == null ? Positions.ZERO : current.getDurableProgress();
     }
 
-    public long getMinEpoch() {
-        VoteState votes = findVotes();
-        return votes == null ? 0 : votes.getMinEpoch();
-    }
-
     /** Returns the members of the last configuration, and during a change also the old ones. */
     public Set<String> getAllMembers() {
         GroupStatus.Builder status = createStatus();
@@ -89,12 +84,11 @@ public final class ReplicaFiles implements RecoveryStorage, Closeable {
     }
 
     @Override
-    public VoteState discardFiles() throws IOException {
+    public void discardFiles() throws IOException {
         if (isStateConflicting) discardState();
         close();
         GroupStorage.deleteFiles(context);
         storage = new GroupStorage(context, stateMachine.getAppliedIndex(), stateMachine.getPosition());
-        return getStorage().getVotes();
     }
 
     @Override

@@ -161,7 +161,7 @@ final class MemberChangesTest {
                 for (String name : List.of("b", "c")) cluster.startReplica(name).beforeSync = diskRecovery::join;
                 waitUntil(
                         "a has surveyed its peers",
-                        () -> !outdated.host.getMembers(0).isEmpty());
+                        () -> outdated.host.getRecoveryState(0).isAdmitted());
                 assertNever("a leads", outdated.getLog()::isLeader);
             } finally {
                 diskRecovery.complete(null);
@@ -196,13 +196,12 @@ final class MemberChangesTest {
 
     /** The copies have the files, options and messages of a group that never grew, after a move to new volumes. */
     @Test
-    void knownIssueElectsNoCopyWhoseOptionsLackTheAddedReplicas() throws Exception {
+    void electsNoCopyWhoseOptionsLackTheAddedReplicas() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             for (String name : TestCluster.NAMES) cluster.limitPeers(name, TestCluster.NAMES);
             startCopiesFromBeforeGrowth(cluster);
 
-            KnownIssue.expectFailure(
-                    "a copy leads", () -> assertThrows(AssertionError.class, cluster::waitForLeader, "a copy leads"));
+            assertNoLeaderAfterSurveys(cluster, TestCluster.NAMES);
         }
     }
 
@@ -262,11 +261,11 @@ final class MemberChangesTest {
                 cluster.startReplica(name);
             }
             cluster.waitUntilLossIsReported(lostNames);
-            for (String name : lostNames) cluster.getReplica(name).host.recoverMajority(true);
+            for (String name : lostNames) cluster.getReplica(name).host.acceptMajorityLoss();
 
             waitUntil(
                     "b has started",
-                    () -> !cluster.getReplica("b").host.getMembers(0).isEmpty());
+                    () -> cluster.getReplica("b").host.getRecoveryState(0).isAdmitted());
             assertEquals(List.of("b", "c", "d"), cluster.getReplica("b").host.getMembers(0));
             cluster.assertNothingLost();
         }
@@ -326,18 +325,12 @@ final class MemberChangesTest {
                 "a copy leads or all wait",
                 () -> cluster.findLeader().isPresent()
                         || names.stream()
-                                .noneMatch(name -> cluster.getReplica(name)
-                                        .host
-                                        .recoverMajority(false)
-                                        .isEmpty()));
+                                .noneMatch(name -> cluster.getReplica(name).host.findMajorityLoss(0) == null));
         assertEquals(Optional.empty(), cluster.findLeader(), "a copy leads");
     }
 
     private static void assertWaitsForOperator(TestReplica outdated) {
-        waitUntil(
-                "a leads or waits",
-                () -> outdated.getLog().isLeader()
-                        || !outdated.host.recoverMajority(false).isEmpty());
+        waitUntil("a leads or waits", () -> outdated.getLog().isLeader() || outdated.host.findMajorityLoss(0) != null);
         assertFalse(outdated.getLog().isLeader(), "the outdated replica leads");
     }
 

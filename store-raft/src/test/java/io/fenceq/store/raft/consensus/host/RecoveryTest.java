@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
@@ -107,7 +108,7 @@ final class RecoveryTest {
                 TestReplica returned = cluster.startReplica("b");
                 waitUntil(
                         "b has surveyed its peers",
-                        () -> !returned.host.getMembers(0).isEmpty());
+                        () -> returned.host.getRecoveryState(0).isAdmitted());
                 assertNever(
                         "a replica leads, or b serves",
                         () -> cluster.findLeader().isPresent()
@@ -171,7 +172,7 @@ final class RecoveryTest {
     }
 
     @Test
-    void recoversWhenEveryDiskIsACopyOnceAllArePresent() throws Exception {
+    void waitsForAnOperatorAndLosesNothingWhenEveryDiskIsMoved() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.assertNothingLost();
             cluster.crashReplica("a");
@@ -187,6 +188,9 @@ final class RecoveryTest {
             cluster.startReplica("b");
             assertNever("a or b leads", () -> cluster.findLeader().isPresent());
             cluster.startReplica("c");
+            assertNever("a copy leads", () -> cluster.findLeader().isPresent());
+            cluster.waitUntilLossIsReported(TestCluster.NAMES);
+            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.acceptMajorityLoss();
             cluster.assertNothingLost();
         }
     }
@@ -213,7 +217,7 @@ final class RecoveryTest {
 
             assertNever("a replica leads", () -> cluster.findLeader().isPresent());
             cluster.waitUntilLossIsReported(isThirdReplicaEmptied ? TestCluster.NAMES : restoredNames);
-            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
+            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.acceptMajorityLoss();
             cluster.waitForLeader();
         }
     }
@@ -224,7 +228,8 @@ final class RecoveryTest {
             for (int lossCount = 0; lossCount < 2; lossCount++) {
                 cluster.commitCommands(10, 100);
                 cluster.assertNothingLost();
-                assertEquals(List.of(), cluster.getReplica("b").host.recoverMajority(true));
+                assertNull(cluster.getReplica("b").host.findMajorityLoss(0));
+                cluster.getReplica("b").host.acceptMajorityLoss();
                 for (String name : TestCluster.NAMES) cluster.crashReplica(name);
                 Disk.deleteDirectory(cluster.getDataDirectory("b"));
                 Disk.deleteDirectory(cluster.getDataDirectory("c"));
@@ -233,7 +238,7 @@ final class RecoveryTest {
                 cluster.waitUntilLossIsReported(List.of("b", "c"));
                 assertNever("a replica leads", () -> cluster.findLeader().isPresent());
                 for (String name : TestCluster.NAMES)
-                    cluster.getReplica(name).host.recoverMajority(true);
+                    cluster.getReplica(name).host.acceptMajorityLoss();
                 cluster.assertNothingLost();
             }
         }
@@ -274,7 +279,7 @@ final class RecoveryTest {
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
 
             cluster.waitUntilLossIsReported(List.of("b", "c"));
-            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.recoverMajority(true);
+            for (String name : TestCluster.NAMES) cluster.getReplica(name).host.acceptMajorityLoss();
             cluster.assertNothingLost();
         }
     }

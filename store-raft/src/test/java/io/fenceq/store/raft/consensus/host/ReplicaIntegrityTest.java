@@ -10,13 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
-import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
-import io.fenceq.store.raft.consensus.disk.FileIdentity;
 import io.fenceq.store.raft.consensus.log.LogSegment;
 import io.fenceq.store.raft.consensus.log.TestFiles;
-import io.fenceq.store.raft.consensus.node.NodeIdentity;
 import io.fenceq.store.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
@@ -146,7 +143,7 @@ final class ReplicaIntegrityTest {
             }
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
             cluster.waitUntilLossIsReported(outdatedNames);
-            for (String name : outdatedNames) cluster.getReplica(name).host.recoverMajority(true);
+            for (String name : outdatedNames) cluster.getReplica(name).host.acceptMajorityLoss();
             cluster.assertNothingLost();
         }
     }
@@ -261,25 +258,6 @@ final class ReplicaIntegrityTest {
     }
 
     @Test
-    void staysIntactOnDisksThatWereReplacedDuringADowngrade() throws Exception {
-        try (TestCluster cluster = TestCluster.startCluster(directory)) {
-            cluster.assertNothingLost();
-            TestCluster.NAMES.forEach(cluster::crashReplica);
-            for (String name : TestCluster.NAMES) writeVersion1Marker(cluster.getConsensusDirectory(name));
-            for (String name : List.of("a", "b"))
-                Files.delete(getVoteFile(cluster, name).resolveSibling("generations"));
-
-            // The second start of c has only its files to tell that 0.4.0 ran.
-            cluster.startReplica("c");
-            cluster.crashReplica("c");
-            for (String name : List.of("c", "a")) cluster.startReplica(name);
-            cluster.assertNothingLost();
-            cluster.startReplica("b");
-            cluster.assertNothingLost();
-        }
-    }
-
-    @Test
     void remainsACopyAfterAStartDuringItsRestore() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.commitUntilLogIsTruncated();
@@ -325,8 +303,7 @@ final class ReplicaIntegrityTest {
             TestReplica replica = cluster.startReplica("a");
             waitUntil(
                     "a leads or reports the loss",
-                    () -> replica.getLog().isLeader()
-                            || !replica.host.recoverMajority(false).isEmpty());
+                    () -> replica.getLog().isLeader() || replica.host.findMajorityLoss(0) != null);
             assertEquals(Optional.empty(), cluster.findLeader());
         }
     }
@@ -408,20 +385,6 @@ final class ReplicaIntegrityTest {
         cluster.crashReplica("b");
         cluster.crashReplica("c");
         assertWaitsForReplicaA(cluster);
-    }
-
-    /** Replaces the marker file as a start of release 0.4.0 does. */
-    private static void writeVersion1Marker(Path consensusDirectory) throws IOException {
-        NodeRecord record = NodeIdentity.readRecord(consensusDirectory);
-        Path marker =
-                Files.move(consensusDirectory.resolve(record.getMarkerName()), consensusDirectory.resolve("marker-1"));
-        new Disk()
-                .writeRecord(
-                        consensusDirectory.resolve("node"),
-                        record.toBuilder()
-                                .setMarkerName("marker-1")
-                                .setMarkerIdentity(FileIdentity.readIdentity(marker))
-                                .build());
     }
 
     private static Path getVoteFile(TestCluster cluster, String name) {

@@ -182,9 +182,7 @@ final class TestCluster implements AutoCloseable {
 
     void waitUntilLossIsReported(List<String> names) {
         for (String name : names) {
-            waitUntil(
-                    name + " reports the loss",
-                    () -> !getReplica(name).host.recoverMajority(false).isEmpty());
+            waitUntil(name + " reports the loss", () -> getReplica(name).host.findMajorityLoss(0) != null);
         }
     }
 
@@ -192,7 +190,7 @@ final class TestCluster implements AutoCloseable {
     void acceptLoss(List<String> names) {
         waitUntilLossIsReported(names);
         confirmedValueByPosition.clear();
-        names.forEach(name -> getReplica(name).host.recoverMajority(true));
+        names.forEach(name -> getReplica(name).host.acceptMajorityLoss());
     }
 
     /** Accepts a rollback on each replica, with the retries of the command. Forgets all confirmed commands. */

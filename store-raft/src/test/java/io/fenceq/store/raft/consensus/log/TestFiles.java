@@ -23,16 +23,19 @@ public final class TestFiles {
     /** Replaces a node's groups and state, and keeps the identity of its markers, as a rollback of the block device would. */
     public static void rollBackInPlace(Path backup, Path dataDirectory) throws IOException {
         String progressDirectory = "consensus/group-0/progress";
-        Path originalMarker = Files.move(
-                Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0),
-                dataDirectory.resolve("original-marker"));
+        Path currentMarker =
+                Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0);
+        String identityCrc = currentMarker.getFileName().toString().split("-", 3)[1];
+        Path originalMarker = Files.move(currentMarker, dataDirectory.resolve("original-marker"));
         for (String subdirectory : List.of("consensus/group-0", "state")) {
             copyDirectory(backup.resolve(subdirectory), dataDirectory.resolve(subdirectory));
         }
         Path copiedMarker =
                 Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0);
         Disk.deleteDirectory(copiedMarker);
-        Files.move(originalMarker, copiedMarker);
+        // The second field of a name is the checksum of the identity, which each start renews.
+        String[] fields = copiedMarker.getFileName().toString().split("-", 3);
+        Files.move(originalMarker, copiedMarker.resolveSibling(String.join("-", fields[0], identityCrc, fields[2])));
     }
 
     /** Restores like {@code cp -a}: existing files keep their inodes, and get the source's modification time. */

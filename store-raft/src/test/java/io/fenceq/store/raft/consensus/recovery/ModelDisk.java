@@ -36,7 +36,6 @@ final class ModelDisk implements RecoveryStorage {
     /** Starts with {@link #INITIAL_CONFIGURATION} at index 0. */
     final List<Entry> log = new ArrayList<>(List.of(INITIAL_CONFIGURATION));
 
-    final Set<Long> savedMinEpochs = new TreeSet<>();
     VoteState votes;
     GenerationRecord generations = GenerationRecord.getDefaultInstance();
     int durableIndex;
@@ -61,10 +60,7 @@ final class ModelDisk implements RecoveryStorage {
 
     private void openVotes(VoteRecord vote) {
         savedVote = vote;
-        votes = new VoteState(name, vote, record -> {
-            savedVote = record;
-            savedMinEpochs.add(record.getMinEpoch());
-        });
+        votes = new VoteState(name, vote, record -> savedVote = record);
     }
 
     ModelDisk createCopy() throws IOException {
@@ -130,11 +126,10 @@ final class ModelDisk implements RecoveryStorage {
     }
 
     @Override
-    public VoteState discardFiles() {
+    public void discardFiles() {
         isDamaged = false;
         truncateAfter(0);
         openVotes(VoteRecord.getDefaultInstance());
-        return votes;
     }
 
     @Override

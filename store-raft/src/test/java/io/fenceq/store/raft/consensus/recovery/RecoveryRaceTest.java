@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Races that random faults rarely produce. Replica a has lost its disk, and each test scripts its peers' answers. */
@@ -31,6 +32,12 @@ final class RecoveryRaceTest implements PeerLinks {
     private Recovery recovery = createRecovery();
     private List<String> members = List.of("a", "b", "c");
     private boolean isAdmitted;
+
+    /** The peers can then report the new generation from their first answer on, so no test waits in {@code FENCING}. */
+    @BeforeEach
+    void supersedeEarlierDisks() {
+        generations.supersedeEarlierDisks(0);
+    }
 
     @Test
     void theSecondRoundFindsAnEntryThatMovedDuringTheFirst() throws IOException {
@@ -147,40 +154,24 @@ final class RecoveryRaceTest implements PeerLinks {
     }
 
     @Test
-    void aCopyThatRestartsAfterASurveyOfCopiesNeedsNoOperator() throws IOException {
-        disk.votes.setIntact(true);
+    void continuesFromCopiesOfAllReplicasOnlyAfterAnOperatorAcceptsIt() throws IOException {
+        disk.votes.markAsIntact();
         disk.votes.markAsCopy();
-        disk.votes.proposeMinEpoch(1);
-        GroupStatus.Builder copy =
-                createStatus(10).setCondition(Condition.SUSPECT).setIsCopy(true).setProposedMinEpoch(1);
-        answerPoll(copy, "b", "c", "b", "c", "b");
-        assertTrue(isAdmitted);
+        GroupStatus.Builder copy = createStatus(10).setCondition(Condition.SUSPECT);
+        recovery.acceptMajorityLoss(); // An acceptance before the survey has no effect.
+        answerPoll(copy, "b", "c", "b", "c", "b", "c");
+        assertEquals(RecoveryState.AWAITING_OPERATOR, recovery.getState());
+        assertEquals(members, recovery.getMembers());
 
-        answerPoll(createStatus(10), "c");
-        isAdmitted = false;
-        recovery = createRecovery();
-        for (int round = 0; round < 3; round++) {
-            answerPoll(copy, "b");
-            answerPoll(createStatus(10), "c");
-        }
-        assertTrue(isAdmitted);
-    }
-
-    @Test
-    void aSurveyedCopyKeepsItsLogAfterARestart() throws IOException {
-        disk.log.add(new ModelDisk.Entry(1, 0, members, List.of()));
-        disk.durableIndex = 1;
-        disk.votes.abstainThroughTerm(3);
-        disk.votes.markAsSurveyedCopy();
-
-        answerPoll(createStatus(10).setRecoveryTerm(3), "b", "c", "b", "c", "b");
-
-        assertTrue(isAdmitted);
-        assertEquals(1, disk.durableIndex);
+        recovery.acceptMajorityLoss();
+        answerPoll(copy, "b");
+        assertEquals(RecoveryState.SECOND_SURVEY, recovery.getState());
+        answerPoll(copy, "c", "b", "c", "b", "c");
+        assertEquals(RecoveryState.CATCHING_UP, recovery.getState());
     }
 
     private void startWithoutPeers(long term) throws IOException {
-        disk.votes.setIntact(true);
+        disk.votes.markAsIntact();
         disk.votes.setTermAndVote(term, "");
         recovery = createRecovery();
         while (!isAdmitted) {
@@ -190,8 +181,7 @@ final class RecoveryRaceTest implements PeerLinks {
     }
 
     private Recovery createRecovery() {
-        return new Recovery(
-                0, "a", /* isSingleReplica= */ false, disk, generations, poller, () -> 0, () -> isAdmitted = true);
+        return new Recovery(0, "a", disk, generations, poller, () -> 0, () -> isAdmitted = true);
     }
 
     private GroupStatus.Builder createStatus(long lastIndex) {
@@ -202,12 +192,17 @@ final class RecoveryRaceTest implements PeerLinks {
                 .setDurableProgress(Positions.of(4, lastIndex));
     }
 
+    /** Unless {@code status} has generations, the peers have saved those of a suspect replica at once. */
     private void answerPoll(GroupStatus.Builder status, String... peerNames) throws IOException {
         for (String name : peerNames) {
             poller.pollPeers();
-            callbacksByPeer
-                    .remove(name)
-                    .accept(StatusResponse.newBuilder().setGroup(status).build());
+            StatusResponse.Builder response = StatusResponse.newBuilder().setGroup(status);
+            if (!status.hasGenerations() && !recovery.isIntact()) {
+                response.getGroupBuilder()
+                        .getGenerationsBuilder()
+                        .setWitnessed(generations.getSavedPair(name).getOwn());
+            }
+            callbacksByPeer.remove(name).accept(response.build());
             recovery.evaluateStatuses();
         }
     }

@@ -138,14 +138,7 @@ final class RecoverySimulation {
             generations = new Generations(disk.generations, this::saveGenerations);
             poller = new StatusPoller(this, "", generations::getSavedPair, this::evaluateStatuses);
             recovery = new Recovery(
-                    0,
-                    name,
-                    /* isSingleReplica= */ false,
-                    disk,
-                    generations,
-                    poller,
-                    RecoverySimulation.this::getWallClockMillis,
-                    () -> {
+                    0, name, disk, generations, poller, RecoverySimulation.this::getWallClockMillis, () -> {
                         raft = new ModelRaft(RecoverySimulation.this, this);
                         memberChanges = new MemberChanges(0, name, raft, this, poller);
                     });

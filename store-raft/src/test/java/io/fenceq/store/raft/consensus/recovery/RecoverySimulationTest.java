@@ -2,11 +2,9 @@ package io.fenceq.store.raft.consensus.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
-import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.store.raft.consensus.common.IoAction;
 import io.fenceq.store.raft.consensus.common.Positions;
@@ -151,8 +149,7 @@ final class RecoverySimulationTest {
             THREE_NAMES.forEach(simulation::startNode);
             simulation.clock.runFor(5_000);
 
-            for (String name : List.of("a", "b"))
-                assertNotNull(simulation.nodesByName.get(name).recovery.recoverMajority(true));
+            acceptMajorityLoss(List.of("a", "b"));
 
             assertTrue(simulation.clock.runUntil(() -> simulation.nodesByName.get("b").raft != null, TIMEOUT_MILLIS));
             assertEquals(Positions.ZERO, backup.createStatus().getStateEntry());
@@ -178,6 +175,9 @@ final class RecoverySimulationTest {
                         .subList(1, simulation.committedEntries.size())
                         .clear();
                 simulation.leaderByTerm.clear();
+                THREE_NAMES.forEach(simulation::startNode);
+                simulation.clock.runFor(5_000);
+                acceptMajorityLoss(THREE_NAMES);
                 assertRecovers();
 
                 for (long term : simulation.leaderByTerm.keySet()) {
@@ -187,26 +187,29 @@ final class RecoverySimulationTest {
         });
     }
 
-    /** Each further minimum epoch would make the leader fence every shard and write its marker again. */
     @ParameterizedTest
     @ValueSource(ints = {0, 5})
-    void resumesWithOneMinEpochWhenEveryDiskIsACopy(int restartCount) {
+    void waitsForAnOperatorAndLosesNothingWhenEveryDiskIsMoved(int restartCount) {
         runSeeds(THREE_NAMES, () -> {
             simulation.crashNode(chooseName());
             simulation.clock.runFor(random.nextInt(3_000));
             for (String name : THREE_NAMES)
                 replaceDisk(name, simulation.disksByName.get(name).createCopy());
-            long restoreEpoch = LeaseRecord.deriveEpochFromClock(simulation.getWallClockMillis());
             THREE_NAMES.forEach(simulation::startNode);
+            int committedCount = simulation.committedEntries.size();
+            simulation.clock.runFor(10_000);
+            assertEquals(committedCount, simulation.committedEntries.size());
+
+            acceptMajorityLoss(THREE_NAMES);
             for (int count = 0; count < restartCount; count++) {
                 simulation.clock.runFor(random.nextInt(500));
                 simulation.crashNode(chooseName());
                 THREE_NAMES.forEach(simulation::startNode);
             }
+            // An interrupted recovery needs the command again.
+            simulation.clock.runFor(5_000);
+            simulation.nodesByName.values().forEach(node -> node.recovery.acceptMajorityLoss());
             assertRecovers();
-            long minEpoch = simulation.disksByName.get("a").votes.getMinEpoch();
-            assertTrue(minEpoch >= restoreEpoch);
-            simulation.disksByName.values().forEach(disk -> assertEquals(Set.of(0L, minEpoch), disk.savedMinEpochs));
         });
     }
 
@@ -232,7 +235,9 @@ final class RecoverySimulationTest {
             assertEquals(committedCount, simulation.committedEntries.size());
             simulation.leaderByTerm.clear(); // The lost replicas can have held an election that nobody remembers.
             simulation.nodesByName.forEach(
-                    (name, node) -> assertEquals(name.equals(survivor), node.recovery.recoverMajority(true) == null));
+                    (name, node) -> assertEquals(name.equals(survivor), node.recovery.findMajorityLoss() == null));
+            acceptMajorityLoss(
+                    THREE_NAMES.stream().filter(name -> !name.equals(survivor)).toList());
             assertRecovers();
         });
     }
@@ -249,8 +254,7 @@ final class RecoverySimulationTest {
             THREE_NAMES.forEach(simulation::startNode);
             if (isMajorityLost) {
                 simulation.clock.runFor(5_000);
-                for (String name : List.of("a", "b"))
-                    assertNotNull(simulation.nodesByName.get(name).recovery.recoverMajority(true));
+                acceptMajorityLoss(List.of("a", "b"));
             }
             simulation.clock.runFor(random.nextInt(1_500));
 
@@ -297,8 +301,19 @@ final class RecoverySimulationTest {
         // An interrupted recovery needs the command again.
         THREE_NAMES.forEach(simulation::startNode);
         simulation.clock.runFor(5_000);
-        simulation.nodesByName.values().forEach(node -> node.recovery.recoverMajority(true));
+        simulation.nodesByName.values().forEach(node -> node.recovery.acceptMajorityLoss());
         assertRecovers();
+    }
+
+    private void acceptMajorityLoss(List<String> waitingNames) throws IOException {
+        // A lost status interrupts a survey briefly.
+        assertTrue(simulation.clock.runUntil(
+                () -> waitingNames.stream()
+                        .allMatch(name ->
+                                simulation.nodesByName.get(name).recovery.findMajorityLoss() != null),
+                TIMEOUT_MILLIS));
+        for (String name : waitingNames)
+            simulation.nodesByName.get(name).recovery.acceptMajorityLoss();
     }
 
     private void runSeeds(List<String> names, IoAction scenario) {

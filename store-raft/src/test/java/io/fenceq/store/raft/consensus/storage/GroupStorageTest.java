@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,9 @@ final class GroupStorageTest {
     /** The number of fsyncs on the test's thread that succeed before a simulated crash. */
     private int remainingSyncCount = Integer.MAX_VALUE;
 
+    /** A directory that refuses every rename, like one in a lower layer of overlayfs. */
+    private Path lowerLayerDirectory = Path.of("none");
+
     /** The process that wrote the backup's files continues, so its node marker is the same. */
     @ParameterizedTest
     @CsvSource({"false,false", "false,true", "true,false", "true,true"})
@@ -73,9 +77,10 @@ final class GroupStorageTest {
         TestFiles.overwriteFiles(backup, directory);
 
         for (int startCount = 0; startCount < 2; startCount++) {
-            GroupStatus status = readStatus();
-            assertEquals(Condition.SUSPECT, status.getCondition());
-            assertTrue(status.getIsCopy());
+            try (GroupStorage storage = openStorage()) {
+                assertEquals(Condition.SUSPECT, storage.createStatus().getCondition());
+                assertTrue(storage.getVotes().isCopy());
+            }
         }
     }
 
@@ -103,6 +108,35 @@ final class GroupStorageTest {
         Files.delete(backup.resolve("node"));
         TestFiles.copyDirectory(backup, directory);
         assertEquals(Condition.SUSPECT, readStatus().getCondition());
+    }
+
+    @Test
+    void opensALowerLayerOfOverlayfsAsACopy() throws IOException {
+        createIntactStorage();
+        lowerLayerDirectory = findProgressMarker();
+        for (int startCount = 0; startCount < 2; startCount++) {
+            try (GroupStorage storage = openStorage()) {
+                appendEntry(storage);
+                assertTrue(storage.getVotes().isCopy());
+            }
+        }
+    }
+
+    /** A remount of overlayfs can renumber the inodes of directories, but not those of files. */
+    @Test
+    void staysIntactWhenEveryDirectoryGetsAnotherInode() throws IOException {
+        createIntactStorage();
+        for (Path path : Disk.listFiles(directory)) replaceDirectories(path);
+        assertEquals(Condition.INTACT, readStatus().getCondition());
+    }
+
+    private static void replaceDirectories(Path path) throws IOException {
+        if (!Files.isDirectory(path)) return;
+        Path original = Files.move(path, path.resolveSibling("original"));
+        Files.createDirectory(path);
+        for (Path child : Disk.listFiles(original))
+            replaceDirectories(Files.move(child, path.resolve(child.getFileName())));
+        Files.delete(original);
     }
 
     @Test
@@ -250,6 +284,13 @@ final class GroupStorageTest {
             @Override
             public void syncFile(FileChannel file) throws IOException {
                 syncDirectory(directory);
+            }
+
+            @Override
+            public void movePath(Path source, Path target) throws IOException {
+                if (source.equals(lowerLayerDirectory) && !source.equals(target))
+                    throw new AtomicMoveNotSupportedException(source.toString(), target.toString(), "EXDEV");
+                super.movePath(source, target);
             }
 
             @Override

@@ -1,0 +1,137 @@
+package io.fenceq.store.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.fenceq.store.DataLossMarker;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ProposalCallback;
+import io.fenceq.store.raft.consensus.ProposalFailure;
+import io.fenceq.store.raft.consensus.host.ConsensusHost;
+import io.fenceq.store.raft.consensus.recovery.RecoveryState;
+import io.fenceq.store.raft.state.GroupStateMachine;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Takes the steps of {@code store recover} in a node with {@code --single-replica} whose directory is a copy. That option
+ * accepts in advance that a copy may be outdated. Any other loss waits for the command.
+ */
+final class SingleReplicaRecovery implements AutoCloseable {
+    private static final long POLL_INTERVAL_MILLIS = 20;
+
+    private final String nodeName;
+    private final RecoveryLock lock;
+    private final ConsensusHost<List<WriteResult>> consensus;
+    private final List<GroupStateMachine> states;
+    private final IntFunction<List<Integer>> shardsByGroup;
+    private final Thread thread;
+
+    SingleReplicaRecovery(
+            String nodeName,
+            RecoveryLock lock,
+            ConsensusHost<List<WriteResult>> consensus,
+            List<GroupStateMachine> states,
+            IntFunction<List<Integer>> shardsByGroup,
+            Consumer<Throwable> onFatalError) {
+        this.nodeName = nodeName;
+        this.lock = lock;
+        this.consensus = consensus;
+        this.states = states;
+        this.shardsByGroup = shardsByGroup;
+        thread = new Thread(() -> runOrReport(onFatalError), "fenceq-store-recovery");
+    }
+
+    /** Also finishes a recovery that an earlier process began. Does nothing if none is needed. */
+    void start() {
+        if (lock.isLocked() || hasCopy()) thread.start();
+    }
+
+    private void runOrReport(Consumer<Throwable> onFatalError) {
+        try {
+            recoverGroups();
+        } catch (InterruptedException e) {
+            // The node is closing. Its next start finds the lock or the copy.
+        } catch (IOException | RuntimeException e) {
+            if (!Thread.currentThread().isInterrupted()) onFatalError.accept(e);
+        }
+    }
+
+    private void recoverGroups() throws IOException, InterruptedException {
+        waitForEveryGroup(
+                group -> consensus.getRecoveryState(group).isAdmitted() || consensus.findMajorityLoss(group) != null);
+        if (!matchesEveryGroup(this::canContinueAlone)) return;
+        if (hasCopy()) lock.setLocked(true);
+        consensus.acceptMajorityLoss();
+        waitForEveryGroup(group -> consensus.getLog(group).isLeader());
+        if (!lock.isLocked()) return;
+        for (int group = 0; group < states.size(); group++) {
+            while (!tryMarkShards(group)) Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        lock.setLocked(false);
+    }
+
+    private boolean hasCopy() {
+        return IntStream.range(0, states.size()).anyMatch(consensus::isCopy);
+    }
+
+    private boolean canContinueAlone(int group) {
+        return consensus.getMembers(group).equals(List.of(nodeName))
+                && (consensus.isCopy(group) || consensus.getRecoveryState(group) == RecoveryState.INTACT);
+    }
+
+    /** Returns whether every shard of {@code group} has committed a {@link DataLossMarker}. */
+    private boolean tryMarkShards(int group) throws InterruptedException {
+        long owner = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        long clockEpoch = LeaseRecord.deriveEpochFromClock(System.currentTimeMillis());
+        List<WriteOperation> operations = new ArrayList<>();
+        for (int shard : shardsByGroup.apply(group)) {
+            LeaseRecord lease = requireNonNull(states.get(group).findLease(shard));
+            operations.addAll(
+                    DataLossMarker.createOperations(shard, lease, owner, Math.max(clockEpoch, lease.epoch() + 2)));
+        }
+        if (operations.isEmpty()) return true;
+        ByteBuf command = Unpooled.buffer();
+        WriteCodec.encodeRequest(operations, command);
+        BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
+        consensus.getLog(group).proposeCommand(command.nioBuffer(), new ProposalCallback<>() {
+            @Override
+            public void onApplied(List<WriteResult> results) {
+                outcome.add(results.stream().noneMatch(WriteResult.Fenced.class::isInstance));
+            }
+
+            @Override
+            public void onFailed(ProposalFailure failure) {
+                outcome.add(false);
+            }
+        });
+        return outcome.take();
+    }
+
+    private void waitForEveryGroup(IntPredicate condition) throws InterruptedException {
+        while (!matchesEveryGroup(condition)) Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+
+    private boolean matchesEveryGroup(IntPredicate condition) {
+        return IntStream.range(0, states.size()).allMatch(condition);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+}

@@ -8,6 +8,7 @@ import {
   type Response,
 } from "./protocol.js";
 import { ResponseTimer, type SentRequest } from "./response-timer.js";
+import type { ReportedHistory } from "./task-position.js";
 import { getTimeMillis } from "./time.js";
 
 /** One try of a request. It ends with exactly one call of `onResponse`, unless the connection is closed. */
@@ -21,7 +22,7 @@ export interface Exchange {
   confirmSend?(nowMillis: number): boolean;
   /** Returns the problem with which the exchange ends instead of being sent. */
   findRefusal?(): Problem | undefined;
-  getCallOrder?(nowMillis: number): CallOrder | undefined;
+  getCallOrder?(nowMillis: number, history: ReportedHistory | undefined): CallOrder | undefined;
   /** With `isStreamLost`, a retry needs no backoff beyond the reconnection. */
   onResponse(response: Response, isStreamLost: boolean): void;
 }
@@ -45,6 +46,7 @@ export class BrokerStream {
   private hasIncompleteFrame = false;
   private hasTaskSinceLastTick = false;
   private lastRequestId = 0;
+  private history?: ReportedHistory;
 
   constructor(
     readonly address: string,
@@ -62,6 +64,7 @@ export class BrokerStream {
         this.hasIncompleteFrame = false;
         this.hasTaskSinceLastTick ||= frame.tasks.length > 0;
         this.incarnation ??= frame.broker?.incarnation;
+        if (frame.historyId !== undefined) this.history = { id: frame.historyId, reportedMillis: getTimeMillis() };
         this.isSlow = frame.slow ?? this.isSlow;
         listener.onFrame(frame);
       },
@@ -108,7 +111,7 @@ export class BrokerStream {
         continue;
       }
       this.exchangesById.set(++this.lastRequestId, { exchange, frameBytes, waitedMillis: 0 });
-      const callOrder = exchange.getCallOrder?.(nowMillis);
+      const callOrder = exchange.getCallOrder?.(nowMillis, this.history);
       frame.requests.push({ callOrder, ...exchange.request, id: this.lastRequestId });
     }
   }

@@ -85,7 +85,7 @@ export class RetryingCaller {
       deadlineMillis,
       onResponse,
       findRefusal: () => call.position?.findRefusal(),
-      getCallOrder: (nowMillis) => call.position?.getCallOrder(nowMillis),
+      getCallOrder: (nowMillis, history) => call.position?.getCallOrder(nowMillis, history),
     };
     const send = () => {
       const timeoutMillis = Math.max(1, Math.ceil(deadlineMillis - getTimeMillis()));

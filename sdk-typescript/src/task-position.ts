@@ -5,6 +5,12 @@ import { getTimeMillis } from "./time.js";
 /** No restore or recovery is faster, so a younger enqueue needs no CallOrder. */
 const MIN_SENT_AGE_MILLIS = 100;
 
+/** The latest `ServerFrame.historyId` of a stream, and the time of its arrival. */
+export interface ReportedHistory {
+  readonly id: string;
+  readonly reportedMillis: number;
+}
+
 /** One call that enqueues a task. */
 export class PendingEnqueue {
   state: "WAITING" | "SENT" | "FINISHED" = "WAITING";
@@ -47,6 +53,8 @@ export class TaskPosition {
   /** The `callIndex` by which the positions of a key are sorted. */
   firstCallIndex: number;
   firstCallMillis = getTimeMillis();
+  /** The history ID that a stream had at `firstCallMillis`, if the task has been sent on such a stream. */
+  historyId?: string;
   isSent = false;
   isRemoved = false;
   mayBeApplied = false;
@@ -89,9 +97,12 @@ export class TaskPosition {
     return `orderingKey '${this.orderingKey}' is suspended because ${cause}; ${remedy}`;
   }
 
-  getCallOrder(nowMillis: number): CallOrder | undefined {
+  /** `history` is that of the stream on which the task is about to be sent. */
+  getCallOrder(nowMillis: number, history: ReportedHistory | undefined): CallOrder | undefined {
+    if (history && history.reportedMillis <= this.firstCallMillis) this.historyId ??= history.id;
     const ageMillis = Math.floor(nowMillis - this.firstCallMillis);
-    return ageMillis < MIN_SENT_AGE_MILLIS ? undefined : { ageMillis, repeat: this.hasEndedFirstCall() };
+    const isOtherHistory = this.historyId !== undefined && this.historyId !== history?.id;
+    return ageMillis < MIN_SENT_AGE_MILLIS && !isOtherHistory ? undefined : { ageMillis, historyId: this.historyId };
   }
 
   /** Returns whether every call has failed, so that the position suspends the later ones. */

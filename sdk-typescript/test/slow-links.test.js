@@ -322,12 +322,28 @@ test("a replay that starts before the connection to a restored cluster keeps its
   for (const result of results) assert.match(await result, /failed; call resumeOrderingKey/);
 });
 
+test("an enqueue names the history of its first call to a broker with another", async (context) => {
+  const { brokers, producer, stream } = await failRefund(context, { clusterId: "1" });
+  stream.deliver({ historyId: "7" });
+  const enqueueFee = () =>
+    void producer.enqueueTask("q", { taskKey: "fee", orderingKey: "other", payload: "" }).catch(() => {});
+  enqueueFee();
+  await brokers.advanceTime();
+  assert.equal(stream.requests[1].callOrder, undefined);
+  stream.respond(stream.requests[1], { problem: createProblem("PERMISSION_DENIED", "") });
+  stream.deliver({ historyId: "8" });
+  enqueueFee();
+  await brokers.advanceTime();
+
+  assert.equal(stream.requests[2].callOrder.historyId, "7");
+});
+
 test("a key whose repeat precedes a data loss requires a resume", async (context) => {
   const { brokers, producer, stream, enqueueTask } = await failRefund(context, { clusterId: "1" });
   const result = enqueueTask("refund");
   await brokers.advanceTime();
-  const { ageMillis, repeat } = stream.requests[1].callOrder;
-  assert.ok(repeat && ageMillis >= 200);
+  const { ageMillis, historyId } = stream.requests[1].callOrder;
+  assert.ok(historyId === undefined && ageMillis >= 200);
   stream.respond(stream.requests[1], { problem: { code: "UNAVAILABLE", retryable: false, precedesDataLoss: true } });
 
   assert.match(await result, /failed; call resumeOrderingKey/);

@@ -9,12 +9,14 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One OpenStream call and the requests that await its responses. */
 final class BrokerStream implements LinkListener<ServerFrame> {
     final String address;
 
     private final BrokerConnection connection;
+    private final ClientEnvironment environment;
     private final Link<ClientFrame> link;
     private final Map<Long, Exchange> exchangesById = new LinkedHashMap<>();
     private final FramePacer pacer = new FramePacer();
@@ -24,6 +26,8 @@ final class BrokerStream implements LinkListener<ServerFrame> {
     private boolean hasTaskSinceLastTick;
     private long incarnation;
     private boolean isSlow;
+    private @Nullable Long historyId;
+    private long historyIdReportedMillis;
     private int silentTickCount;
 
     /** Ticks since the first retryable problem that no other response followed, or -1. */
@@ -31,6 +35,7 @@ final class BrokerStream implements LinkListener<ServerFrame> {
 
     BrokerStream(BrokerConnection connection, ClientEnvironment environment, String address) {
         this.connection = connection;
+        this.environment = environment;
         this.address = address;
         this.link = environment.connect(address, this);
     }
@@ -54,6 +59,10 @@ final class BrokerStream implements LinkListener<ServerFrame> {
         hasIncompleteFrame = false;
         hasTaskSinceLastTick |= frame.getTasksCount() > 0;
         if (frame.hasBroker()) incarnation = frame.getBroker().getIncarnation();
+        if (frame.hasHistoryId()) {
+            historyId = frame.getHistoryId();
+            historyIdReportedMillis = environment.getTimeMillis();
+        }
         if (frame.hasSlow()) isSlow = frame.getSlow();
         connection.handleFrame(this, frame);
     }
@@ -120,6 +129,12 @@ final class BrokerStream implements LinkListener<ServerFrame> {
         boolean isFailure = code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
         failingTickCount = isFailure ? Math.max(0, failingTickCount) : -1;
         exchange.onResponse(response, false);
+    }
+
+    /** Returns the broker's latest history ID, or null if it had not reported that by {@code timeMillis}. */
+    @Nullable
+    Long findHistoryIdAt(long timeMillis) {
+        return historyIdReportedMillis <= timeMillis ? historyId : null;
     }
 
     /** Returns whether the broker advises its clients to use another. */

@@ -37,7 +37,7 @@ abstract class Exchange {
     }
 
     /** Sets the fields of {@link #request} that depend on {@code stream} or the time. */
-    void prepareRequest(long nowMillis) {}
+    void prepareRequest(BrokerStream stream, long nowMillis) {}
 
     /** Returns the problem with which the exchange ends instead of being sent, or null. */
     @Nullable

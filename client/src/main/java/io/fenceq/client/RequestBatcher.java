@@ -63,7 +63,7 @@ final class RequestBatcher {
                 exchange.onResponse(Response.newBuilder().setProblem(refusal).build(), false);
                 continue;
             }
-            exchange.prepareRequest(nowMillis);
+            exchange.prepareRequest(stream, nowMillis);
             Request request = exchange.request.setId(requestIds.getAsLong()).build();
             int requestBytes = request.getSerializedSize();
             if (frameBytes > 0 && frameBytes + requestBytes > MAX_FRAME_BYTES) break;

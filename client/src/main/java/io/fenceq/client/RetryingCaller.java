@@ -110,12 +110,16 @@ final class RetryingCaller {
         }
 
         @Override
-        void prepareRequest(long nowMillis) {
+        void prepareRequest(BrokerStream stream, long nowMillis) {
             if (position == null) return;
+            if (position.historyId == null) position.historyId = stream.findHistoryIdAt(position.firstCallMillis);
             long ageMillis = nowMillis - position.firstCallMillis;
-            if (ageMillis >= MIN_SENT_AGE_MILLIS) {
-                request.setCallOrder(
-                        CallOrder.newBuilder().setAgeMillis(ageMillis).setRepeat(position.hasEndedFirstCall()));
+            boolean isOtherHistory =
+                    position.historyId != null && !position.historyId.equals(stream.findHistoryIdAt(nowMillis));
+            if (ageMillis >= MIN_SENT_AGE_MILLIS || isOtherHistory) {
+                CallOrder.Builder order = CallOrder.newBuilder().setAgeMillis(ageMillis);
+                if (position.historyId != null) order.setHistoryId(position.historyId);
+                request.setCallOrder(order);
             } else {
                 request.clearCallOrder();
             }

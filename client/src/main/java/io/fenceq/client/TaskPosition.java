@@ -1,6 +1,7 @@
 package io.fenceq.client;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** A task's position in the order of its key, shared by all calls for that task. See {@link KeySequencer}. */
 final class TaskPosition {
@@ -13,6 +14,10 @@ final class TaskPosition {
     long firstCallIndex;
 
     long firstCallMillis;
+
+    /** The history ID that a stream had at {@link #firstCallMillis}, if the task has been sent on such a stream. */
+    @Nullable
+    Long historyId;
 
     boolean isSent;
     boolean isRemoved;

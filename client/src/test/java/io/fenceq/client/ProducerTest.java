@@ -257,7 +257,7 @@ class ProducerTest {
         environment.advance(200);
         var result = enqueue("q", "refund", "k");
         Request repeat = takeEnqueue("refund");
-        assertEquals(CallOrder.newBuilder().setAgeMillis(200).setRepeat(true).build(), repeat.getCallOrder());
+        assertEquals(CallOrder.newBuilder().setAgeMillis(200).build(), repeat.getCallOrder());
         getStream()
                 .deliver(ServerFrame.newBuilder()
                         .addResponses(
@@ -268,6 +268,26 @@ class ProducerTest {
         producer.resumeAllOrderingKeys();
         enqueue("q", "refund", "k");
         assertFalse(takeEnqueue("refund").hasCallOrder());
+    }
+
+    @Test
+    void sendsTheHistoryIdOfTheFirstCallToABrokerWithAnotherAtAnyAge() {
+        environment.areNewStreamsSilent = true;
+        enqueue("q", "early", "other");
+        environment.advance(1);
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1).setHistoryId(7));
+        assertFalse(takeEnqueue("early").hasCallOrder());
+        enqueue("q", "refund", "k");
+        assertFalse(takeEnqueue("refund").hasCallOrder());
+        getStream().disconnect();
+        environment.advance(1);
+        getStream().deliver(ServerFrame.newBuilder().setClusterId(1).setHistoryId(8));
+
+        assertEquals(
+                List.of(0L, 7L),
+                getStream().takeRequests().stream()
+                        .map(request -> request.getCallOrder().getHistoryId())
+                        .toList());
     }
 
     /** The cluster with ID 1 confirms "charge" and refuses "refund". */

@@ -108,6 +108,7 @@ class OpenApiTest {
         callOperation("getRateLimit", "{'rateLimit': 'bank'}");
         callOperation("listRateLimits", "{'prefix': 'b'}");
         callOperation("deleteRateLimit", "{'rateLimit': 'bank'}");
+        callOperation("endReplay", "{'queue': 'q'}");
         callOperation("getStatus", "{}");
         callOperation("deleteQueue", "{'queue': 'q'}");
         assertEquals(operationsById.keySet(), calledIds);

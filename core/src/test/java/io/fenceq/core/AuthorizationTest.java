@@ -61,6 +61,7 @@ class AuthorizationTest {
         READ       | list_rate_limits {prefix: '$.'}
         READ_PAYLOAD | get_task_payload {queue: '$.own' task_key: 't'}
         READ       | list_backlogs {prefix: '$.' sort_by: BLOCKED_TASKS}
+        ADMINISTER | end_replay {queue: '$.own'}
         ADMINISTER | delete_queue {queue: '$.own'}
         ADMINISTER | update_ordering_key {queue: '$.own' ordering_key: 'k' paused: true}
         ADMINISTER | repair_task {queue: '$.own' task_key: 't' action: RETRY}

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Receipt;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FormatRecord;
@@ -14,6 +15,7 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import java.time.Duration;
@@ -157,6 +159,29 @@ class DataLossTest {
             broker.assertFails(ErrorCode.STALE_ATTEMPT, "extend_lease {receipt: '" + task.getReceipt() + "'}");
         broker.advanceMillis(first.getLeaseMillis() + 10);
         assertTrue(broker.leaseTask("charge").getAttempt() > second.getAttempt());
+    }
+
+    @Test
+    void refusesAReceiptOfAnotherHistoryWhoseEpochIsAboveThatOfTheRestore() {
+        broker.createQueue("charges", "");
+        broker.enqueueTasks("charges", "account", "charge");
+        broker.restoreShards(broker.takeSnapshot(), ALL_SHARDS);
+        Receipt receipt = Receipt.parse(broker.leaseTask("charge").getReceipt());
+
+        for (long historyId : List.of(DataLossMarker.NO_HISTORY_ID, receipt.historyId() + 1)) {
+            for (long epoch : List.of(receipt.tenureEpoch(), receipt.tenureEpoch() + 1)) {
+                var other = new Receipt(
+                        receipt.shard(),
+                        epoch,
+                        receipt.taskRow(),
+                        receipt.taskId(),
+                        receipt.attempt(),
+                        receipt.secret(),
+                        historyId);
+                broker.assertFails(ErrorCode.STALE_ATTEMPT, "complete_task {receipt: '" + other.format() + "'}");
+            }
+        }
+        broker.call("complete_task {receipt: '" + receipt.format() + "'}");
     }
 
     @Test

@@ -87,7 +87,8 @@ class ForeignTaskTest {
     void showsTaskWithoutRetiredQueueIdOnlyToRecentReceiptWithItsId() {
         LeasedTask task = completeTaskAsEarlierRelease();
         Receipt genuine = Receipt.parse(task.getReceipt());
-        var guess = new Receipt(genuine.shard(), genuine.tenureEpoch(), genuine.taskRow(), genuine.taskId() + 1, 1, 0);
+        var guess =
+                new Receipt(genuine.shard(), genuine.tenureEpoch(), genuine.taskRow(), genuine.taskId() + 1, 1, 0, 0);
         setScope("ledger");
         broker.assertFails(TASK_NOT_FOUND, "complete_task {receipt: '" + guess.format() + "'}");
         setScope("cards");
@@ -127,7 +128,8 @@ class ForeignTaskTest {
         Receipt genuine = Receipt.parse(task.getReceipt());
         var taskRow = new RowKeys().forTask(task.getQueueId(), taskKey);
         return " {receipt: '"
-                + new Receipt(genuine.shard(), genuine.tenureEpoch(), taskRow, genuine.taskId(), 1, 0).format() + "'}";
+                + new Receipt(genuine.shard(), genuine.tenureEpoch(), taskRow, genuine.taskId(), 1, 0, 0).format()
+                + "'}";
     }
 
     private LeasedTask leaseTask(String queue) {

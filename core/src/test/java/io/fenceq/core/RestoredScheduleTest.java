@@ -11,11 +11,9 @@ import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.SyncPartition;
-import io.fenceq.core.shard.lifecycle.ReplayRecords;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,7 +137,7 @@ class RestoredScheduleTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, own update", "true, own update", "false, marker", "true, marker", "true, last queue"})
+    @CsvSource({"false, own update", "true, own update", "false, request", "true, request", "true, last queue"})
     void joinBehindTheReplayWithoutAllRestoredQueuesPaused(boolean hasQueuesInBackup, String cause) {
         if (hasQueuesInBackup) {
             setPaused("fees", false);
@@ -154,7 +152,7 @@ class RestoredScheduleTest {
         broker.enqueueTasks("refunds", "a", "charge");
         switch (cause) {
             case "own update" -> setPaused("refunds", false);
-            case "marker" -> broker.createQueue(ReplayRecords.END_MARKER_QUEUE, "");
+            case "request" -> broker.call("end_replay {}");
             default -> setPaused("payouts", true);
         }
         broker.advanceMillis(1_100);
@@ -221,19 +219,6 @@ class RestoredScheduleTest {
     }
 
     @Test
-    void joinIfAnEarlierReleaseResumesAQueueAndPausesItAgain() {
-        resumeInCatalogAsEarlierRelease("fees", "payouts");
-        setPausedInCatalogAsEarlierRelease(true, "fees");
-        scheduleRefundInNewGroup();
-        broker.advanceMillis(3_000);
-
-        KnownIssue.expectFailure(
-                "but was: <SCHEDULED>",
-                () -> assertEquals(
-                        TaskState.READY, broker.getTask("refunds", "refund").getState()));
-    }
-
-    @Test
     void joinIfAQueueIsPausedAfterAnEarlierReleaseHasResumedAll() {
         resumeInCatalogAsEarlierRelease("fees", "payouts");
         setPaused("fees", true);
@@ -242,28 +227,23 @@ class RestoredScheduleTest {
         assertEquals(List.of("refund"), broker.drainTasks());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void joinAfterTheEndMarkerAndARecovery(boolean isMarkerLostInCatalog) {
-        List<WriteOperation> snapshot = broker.takeSnapshot();
-        broker.call("create_queue {queue: '%s' ordering_group: 'marker'}".formatted(ReplayRecords.END_MARKER_QUEUE));
-        broker.call("delete_queue {queue: '%s'}".formatted(ReplayRecords.END_MARKER_QUEUE));
-        broker.restoreShards(
-                isMarkerLostInCatalog ? snapshot : broker.takeSnapshot(), shard -> shard == Context.CATALOG_SHARD);
+    @Test
+    void joinAfterTheEndOfTheReplayAndARecovery() {
+        broker.call("end_replay {}");
+        broker.restoreShards(broker.takeSnapshot(), shard -> shard == Context.CATALOG_SHARD);
         scheduleRefundInNewGroup();
 
         assertEquals(List.of("refund"), broker.drainTasks());
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"create_queue {queue: 'refunds' ordering_group: 'refunds'", "update_queue {queue: 'fees'"})
-    void discardsTheProbeLabel(String change) {
-        var response = broker.call(change + " labels {key: '" + ReplayRecords.PROBE_LABEL + "'}}");
+    @Test
+    void treatsTheQueueNameAndLabelOfAnEarlierReleaseLikeAnyOther() {
+        var response = broker.call(
+                "create_queue {queue: 'fenceq.end-of-replay' ordering_group: 'other' labels {key: 'fenceq:end-of-replay'}}");
+        scheduleRefundInNewGroup();
 
-        assertEquals(
-                0,
-                response.getCreateQueue().getLabelsCount()
-                        + response.getUpdateQueue().getLabelsCount());
+        assertEquals(1, response.getCreateQueue().getLabelsCount());
+        assertEquals(List.of(), broker.drainTasks());
     }
 
     @Test
@@ -280,13 +260,55 @@ class RestoredScheduleTest {
     }
 
     @Test
-    void keepsALaterPauseIfTheResumeOfTheBackupIsRepeated() {
-        String resume = "update_queue {queue: 'fees' settings {paused: false} labels {key: '%s'}}"
-                .formatted(ReplayRecords.PROBE_LABEL);
-        assertFalse(broker.call(resume).getUpdateQueue().getSettings().getPaused());
-        setPaused("fees", true);
+    void joinOnceTheReplayHasEndedInEachQueue() {
+        setPaused("fees", false);
+        setPaused("payouts", true);
+        backUpAndRestore();
+        scheduleRefundInNewGroup();
 
-        assertTrue(broker.call(resume).getUpdateQueue().getSettings().getPaused());
+        assertTrue(endReplay("queue: 'payouts'"));
+        assertFalse(endReplay("queue: 'fees'"));
+        broker.advanceMillis(1_100);
+        assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsALaterPauseIfTheEndOfTheReplayIsRepeated(boolean isCreatedAgain) {
+        String ending = "queue: 'fees' backup_queue_id: 2 backup_version: 1";
+        assertFalse(endReplay(ending));
+        if (isCreatedAgain) {
+            setPaused("payouts", false);
+            broker.drainTasks();
+            broker.call("delete_queue {queue: 'fees'}");
+            broker.createQueue("fees", "paused: true");
+        } else {
+            setPaused("fees", true);
+        }
+
+        assertTrue(endReplay(ending));
+    }
+
+    @Test
+    void resumesAQueueThatAnEarlierReleaseRestoredOnlyAtTheVersionOfTheBackup() {
+        broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] != RowKeys.QUEUE_NAME
+                ? value
+                : RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder()
+                        .clearAwaitsReplay()
+                        .clearWasPausedInBackup()
+                        .build()
+                        .toByteArray()));
+        String ending = "queue: 'fees' backup_queue_id: 2 backup_version: 1";
+
+        assertTrue(endReplay("queue: 'fees'"));
+        assertFalse(endReplay(ending));
+        setPaused("fees", true);
+        assertTrue(endReplay(ending));
+    }
+
+    /** Returns whether the queue is paused afterwards. */
+    private boolean endReplay(String fields) {
+        return broker.call("end_replay {" + fields + "}").getEndReplay().getPaused();
     }
 
     private void cancelRestoredTasks() {

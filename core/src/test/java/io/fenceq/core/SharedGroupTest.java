@@ -9,7 +9,7 @@ import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.proto.LazyQueue;
+import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
@@ -19,13 +19,14 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.KeyHistoryEntry;
 import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.SearchTasksResponse;
-import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.WriteOperation;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One ordering group of many queues with several partitions, on default settings. */
 class SharedGroupTest {
@@ -185,7 +186,7 @@ class SharedGroupTest {
     @Test
     void createsNoPartitionFromADescriptorThatWasReadBeforeItsShardLostAPause() {
         List<WriteOperation> snapshot = broker.takeSnapshot();
-        ShardRequest.Builder enqueue = createEnqueueFromCache(lookUpQueue(LAST_QUEUE));
+        ShardRequest.Builder enqueue = createEnqueueFromCache(LAST_QUEUE);
         broker.call("update_queue {queue: '" + LAST_QUEUE + "' settings {paused: true}}");
 
         broker.restoreShards(snapshot, shard -> shard == 1);
@@ -206,7 +207,7 @@ class SharedGroupTest {
         List<WriteOperation> snapshot = broker.takeSnapshot();
         broker.call(creation.formatted(0));
         QueueDescriptor queue = lookUpQueue("late-0");
-        ShardRequest.Builder enqueue = createEnqueueFromCache(queue);
+        ShardRequest.Builder enqueue = createEnqueueFromCache("late-0");
 
         broker.restoreShards(snapshot, shard -> shard == 0);
 
@@ -220,13 +221,59 @@ class SharedGroupTest {
     void refusesACachedDescriptorOfAQueueThatAllShardsLost() {
         List<WriteOperation> snapshot = broker.takeSnapshot();
         createQueue("lost");
-        ShardRequest.Builder enqueue = createEnqueueFromCache(lookUpQueue("lost"));
+        // The gateway's wall clock is ahead of the one that gives the restore its epoch.
+        broker.stepWallClock(60_000);
+        ShardRequest.Builder enqueue = createEnqueueFromCache("lost");
+        broker.stepWallClock(-60_000);
 
         broker.restoreShards(snapshot, shard -> true);
 
         assertEquals(
                 ShardResponse.Rejection.PARTITION_OUTDATED,
                 broker.callOwner(enqueue.setShard(3)).getRejection());
+    }
+
+    @Test
+    void refusesACachedDescriptorFromAnEarlierRestore() {
+        List<WriteOperation> snapshot = broker.takeSnapshot();
+        broker.restoreShards(snapshot, shard -> true);
+        broker.advanceMillis(1_000);
+        createQueue("lost");
+        ShardRequest.Builder enqueue = createEnqueueFromCache("lost");
+        assertTrue(broker.callOwner(enqueue.setShard(2)).getResponse().hasEnqueueTask());
+
+        broker.restoreShards(snapshot, shard -> true);
+
+        assertEquals(
+                ShardResponse.Rejection.PARTITION_OUTDATED,
+                broker.callOwner(enqueue.setShard(3)).getRejection());
+    }
+
+    @Test
+    void createsAPartitionInAShardThatWasRecoveredAloneOnceTheGatewayHasSeenItsHistory() {
+        broker.restoreShards(broker.takeSnapshot(), shard -> shard == 1);
+        ShardResponse refusal =
+                broker.callOwner(createEnqueueFromCache(LAST_QUEUE).setShard(1));
+        assertEquals(ShardResponse.Rejection.PARTITION_OUTDATED, refusal.getRejection());
+
+        ShardRequest.Builder enqueue = createEnqueueFromCache(LAST_QUEUE, refusal.getHistoryId());
+
+        assertTrue(broker.callOwner(enqueue.setShard(1)).getResponse().hasEnqueueTask());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void keepsPartitionsLazyAfterALoss(int firstAffectedShard) {
+        broker.restoreShards(broker.takeSnapshot(), shard -> shard >= firstAffectedShard);
+        enqueueIntoEveryPartition("queue-0");
+        long storedCount = surveyBacklog().getPartitionCount();
+
+        // At most one of the keys is in the stored partition.
+        broker.enqueueTasks(LAST_QUEUE, "a", "charge");
+        broker.enqueueTasks(LAST_QUEUE, "b", "charge-2");
+
+        long createdCount = surveyBacklog().getPartitionCount() - storedCount;
+        assertTrue(createdCount >= 1 && createdCount <= 2, "createdCount=" + createdCount);
     }
 
     @Test
@@ -265,8 +312,7 @@ class SharedGroupTest {
 
     @Test
     void reportsATaskAsNewOnlyToTheGatewayThatCreatedIt() {
-        ShardRequest.Builder enqueue =
-                createEnqueueFromCache(lookUpQueue(LAST_QUEUE)).setIsInDoubt(true);
+        ShardRequest.Builder enqueue = createEnqueueFromCache(LAST_QUEUE).setIsInDoubt(true);
 
         assertEquals(
                 List.of(false, true, false),
@@ -279,21 +325,21 @@ class SharedGroupTest {
     }
 
     private QueueDescriptor lookUpQueue(String name) {
-        return broker.callOwner(ShardRequest.newBuilder()
-                        .setLookUpQueue(LookUpQueue.newBuilder().setName(name)))
-                .getQueues(0);
+        return callCatalog(name, List.of()).getQueues(0);
     }
 
-    private ShardRequest.Builder createEnqueueFromCache(QueueDescriptor queue) {
+    private ShardResponse callCatalog(String name, List<Long> seenHistoryIds) {
+        return broker.callOwner(ShardRequest.newBuilder()
+                .addAllSeenHistoryIds(seenHistoryIds)
+                .setLookUpQueue(LookUpQueue.newBuilder().setName(name)));
+    }
+
+    private ShardRequest.Builder createEnqueueFromCache(String name, Long... seenHistoryIds) {
+        ShardResponse response = callCatalog(name, List.of(seenHistoryIds));
+        QueueDescriptor queue = response.getQueues(0);
         assertTrue(queue.getHasLazyPartitions());
-        var enqueue = ShardRequest.newBuilder()
-                .addQueueIds(queue.getQueueId())
-                .setGroupId(queue.getGroup().getGroupId())
-                .addCallIds(1)
-                .addLazyQueues(LazyQueue.newBuilder()
-                        .setQueueId(queue.getQueueId())
-                        .setEncodedQueue(queue.toByteString())
-                        .setReadEpoch(LeaseRecord.deriveEpochFromClock(broker.getWallMillis())));
+        var enqueue = QueueRoute.of(queue, SingleBroker.SHARD_COUNT, response)
+                .addQueueTo(ShardRequest.newBuilder().addCallIds(1));
         enqueue.getRequestBuilder()
                 .getEnqueueTaskBuilder()
                 .setQueue(queue.getName())

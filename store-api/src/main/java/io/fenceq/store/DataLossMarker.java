@@ -4,35 +4,60 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The one row that a store writes by itself. It tells a shard's next owner that confirmed commits may be missing, as
- * after a restore. Its value is an epoch above those of all lost commits, from {@link LeaseRecord#deriveEpochFromClock}.
+ * The row with which a restore or recovery starts a new history. It tells a shard's next owner that confirmed commits may be
+ * missing.
+ *
+ * @param epoch above those of all lost commits, from {@link LeaseRecord#deriveEpochFromClock}
+ * @param historyId random, and the same in all shards of one restore or recovery
  */
-public final class DataLossMarker {
+public record DataLossMarker(long epoch, long historyId) {
     /** The owner of a tenure whose only commit is the marker. */
     public static final String OWNER_NAME = "(recovery)";
 
-    private DataLossMarker() {}
+    /** The history ID of a shard that has had no loss, or only losses under releases before 0.5.0. */
+    public static final long NO_HISTORY_ID = 0;
+
+    /** Releases before 0.5.0 wrote only the epoch. */
+    private static final byte FORMAT_VERSION = 2;
+
+    private static final int BYTES = 2 * Long.BYTES + 1;
 
     /** Returns the lowest key of a shard. */
     public static byte[] createKey() {
         return new byte[] {0};
     }
 
-    /** Returns the operations that take over from {@code lease}, raise its epoch to {@code epoch} and write the marker. */
-    public static List<WriteOperation> createOperations(int shard, LeaseRecord lease, long owner, long epoch) {
+    /**
+     * Returns the operations that take over from {@code lease}, raise its epoch to {@code epoch} and write the marker.
+     * {@code historyId} is also the ID of their owner.
+     */
+    public static List<WriteOperation> createOperations(int shard, LeaseRecord lease, long historyId, long epoch) {
+        if (historyId == NO_HISTORY_ID) throw new IllegalArgumentException("historyId=" + historyId + " is reserved");
         Mutations.Builder mutations = new Mutations.Builder();
-        mutations.put(createKey(), encodeEpoch(epoch), Mutations.NEVER_EXPIRES);
+        mutations.put(createKey(), new DataLossMarker(epoch, historyId).encode(), Mutations.NEVER_EXPIRES);
         return List.of(
-                new WriteOperation.AcquireLease(shard, owner, lease.epoch(), OWNER_NAME, 0),
-                new WriteOperation.Commit(shard, owner, epoch, lease.lastSequence() + 1, 0, mutations.build()));
+                new WriteOperation.AcquireLease(shard, historyId, lease.epoch(), OWNER_NAME, 0),
+                new WriteOperation.Commit(shard, historyId, epoch, lease.lastSequence() + 1, 0, mutations.build()));
     }
 
-    public static byte[] encodeEpoch(long epoch) {
-        return ByteBuffer.allocate(Long.BYTES).putLong(epoch).array();
+    public byte[] encode() {
+        return ByteBuffer.allocate(BYTES)
+                .putLong(epoch)
+                .put(FORMAT_VERSION)
+                .putLong(historyId)
+                .array();
     }
 
-    public static long decodeEpoch(byte[] value) {
-        return ByteBuffer.wrap(value).getLong();
+    /** Reads a marker from {@code input}, which may continue after it. */
+    public static DataLossMarker decode(ByteBuffer input) {
+        long epoch = input.getLong();
+        if (!input.hasRemaining()) return new DataLossMarker(epoch, NO_HISTORY_ID);
+        byte version = input.get();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException("the data-loss marker has format version " + version
+                    + ", but this release reads only versions up to " + FORMAT_VERSION);
+        }
+        return new DataLossMarker(epoch, input.getLong());
     }
 
     /** Returns the lastSequence of {@code lease}, without the commit of a marker that has just been written. */

@@ -25,7 +25,7 @@ public record LeaseRecord(
             Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
 
     /**
-     * Returns the milliseconds from 2020 to {@code wallMillis}. A shard uses less than one epoch per millisecond on average, so
+     * Returns the milliseconds from 2020 to {@code wallMillis}. An owner lets its resends use one epoch per 2 ms on average, so
      * after a loss of writes this value is above every epoch that they can have used.
      */
     public static long deriveEpochFromClock(long wallMillis) {

@@ -37,6 +37,7 @@ public record HttpRoute(HttpMethod method, List<String> segments, ApiOperation o
             create(GET, "/v1/permissions", OperationCase.GET_PERMISSIONS),
             create(GET, "/v1/queues/{queue}/keys/{orderingKey}/history", OperationCase.LIST_KEY_HISTORY),
             create(GET, "/v1/backlogs", OperationCase.LIST_BACKLOGS),
+            create(POST, "/v1/replay/end", OperationCase.END_REPLAY),
             create(GET, "/v1/search", OperationCase.SEARCH_TASKS),
             create(GET, "/v1/cluster", OperationCase.GET_CLUSTER),
             create(POST, "/v1/tasks", OperationCase.ENQUEUE_TASKS),

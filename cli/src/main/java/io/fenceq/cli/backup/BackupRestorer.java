@@ -15,7 +15,6 @@ import io.fenceq.store.WriteResult;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,8 @@ public final class BackupRestorer implements BackupReader.Visitor {
     }
 
     private final BlockingWriter writer;
-    private final long owner = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    private final long owner = DataLossWriter.createRandomId();
+    private final long historyId = DataLossWriter.createRandomId();
     private final long[] tenureEpochs;
     private final long[] lastSequences;
     private final Mutations.Builder rows = new Mutations.Builder();
@@ -152,7 +152,7 @@ public final class BackupRestorer implements BackupReader.Visitor {
         // A cluster that never had a queue lacks the row that starts the replay.
         if (shard == Context.CATALOG_SHARD && !hasCatalogRow)
             visitRow(shard, RowKeys.forTable(RowKeys.CATALOG), new byte[0], Mutations.NEVER_EXPIRES);
-        rows.put(DataLossMarker.createKey(), DataLossMarker.encodeEpoch(epoch), Mutations.NEVER_EXPIRES);
+        rows.put(DataLossMarker.createKey(), new DataLossMarker(epoch, historyId).encode(), Mutations.NEVER_EXPIRES);
         commitRows(shard);
         finalCommits.add(new WriteOperation.Commit(
                 shard, owner, epoch, ++lastSequences[shard], shardTimeMillis, RestoredRows.createEndMarker()));

@@ -22,8 +22,8 @@ public record BackupSummary(
         long maxEpoch,
         long rowCount,
         long queueCount,
-        List<String> runningQueues,
-        List<String> pausedQueues) {
+        List<QueueCopy> runningQueues,
+        List<QueueCopy> pausedQueues) {
     /** Reads the whole file, and throws unless it is undamaged and this release can restore it. */
     public static BackupSummary verifyFile(Path file) throws IOException, InterruptedException {
         BackupReader.verifyChecksum(file);
@@ -50,15 +50,12 @@ public record BackupSummary(
                 maxEpoch.get(),
                 rowCount.get(),
                 queues.size(),
-                listNames(queues, false),
-                listNames(queues, true));
+                selectQueues(queues, false),
+                selectQueues(queues, true));
     }
 
-    private static List<String> listNames(List<QueueCopy> queues, boolean isPaused) {
-        return queues.stream()
-                .filter(queue -> queue.isPaused() == isPaused)
-                .map(QueueCopy::name)
-                .toList();
+    private static List<QueueCopy> selectQueues(List<QueueCopy> queues, boolean isPaused) {
+        return queues.stream().filter(queue -> queue.isPaused() == isPaused).toList();
     }
 
     public String formatContent() {

@@ -121,6 +121,13 @@ public final class Permissions {
                         principal,
                         request.getListRateLimits().getPrefix(),
                         request.getListRateLimits().getPageToken());
+            case END_REPLAY ->
+                findProblem(
+                        principal,
+                        Action.ADMINISTER,
+                        request.getEndReplay().hasQueue()
+                                ? request.getEndReplay().getQueue()
+                                : Principal.ALL_QUEUES);
             case DELETE_QUEUE ->
                 findProblem(
                         principal, Action.ADMINISTER, request.getDeleteQueue().getQueue());

@@ -1,8 +1,11 @@
 package io.fenceq.core.common;
 
+import static io.fenceq.store.DataLossMarker.NO_HISTORY_ID;
+
 import com.google.protobuf.ByteString;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.store.DataLossMarker;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param taskRow the key of the task's row, a digest of its queue ID and task key
  * @param secret random for each attempt and stored with it, so that a receipt cannot be guessed
+ * @param historyId that of the shard; see {@link DataLossMarker}
  */
-public record Receipt(int shard, long tenureEpoch, ByteString taskRow, long taskId, int attempt, long secret) {
-    private static final byte FORMAT_VERSION = 1;
+public record Receipt(
+        int shard, long tenureEpoch, ByteString taskRow, long taskId, int attempt, long secret, long historyId) {
+    /** The format of a receipt with {@link DataLossMarker#NO_HISTORY_ID}, and of all that releases before 0.5.0 issued. */
+    private static final byte SHORT_VERSION = 1;
+
+    /** Appends a zero byte and the history ID. */
+    private static final byte LONG_VERSION = 2;
+
     private static final int TASK_ROW_BYTES = 17;
-    // A multiple of 3, so that each receipt has one spelling.
-    private static final int BYTES = 2 + 2 * Integer.BYTES + 3 * Long.BYTES + TASK_ROW_BYTES;
-    private static final int CHARACTERS = BYTES / 3 * 4;
+    // Multiples of 3, so that each receipt has one spelling.
+    private static final int SHORT_BYTES = 2 + 2 * Integer.BYTES + 3 * Long.BYTES + TASK_ROW_BYTES;
+    private static final int LONG_BYTES = SHORT_BYTES + 1 + Long.BYTES;
 
     /** Returns the receipt of a request to complete, fail, release or extend an attempt. */
     public static String getText(Request request) {
@@ -32,30 +42,39 @@ public record Receipt(int shard, long tenureEpoch, ByteString taskRow, long task
 
     /** Returns null unless {@code text} has the form of a receipt. */
     public static @Nullable Receipt parse(String text) {
-        if (text.length() != CHARACTERS) return null;
+        boolean isLong = text.length() == LONG_BYTES / 3 * 4;
+        if (!isLong && text.length() != SHORT_BYTES / 3 * 4) return null;
         ByteBuffer input;
         try {
             input = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
         } catch (IllegalArgumentException notBase64) {
             return null;
         }
-        if (input.remaining() != BYTES || input.get() != FORMAT_VERSION || input.get() != TASK_ROW_BYTES) return null;
+        if (input.remaining() != (isLong ? LONG_BYTES : SHORT_BYTES)
+                || input.get() != (isLong ? LONG_VERSION : SHORT_VERSION)
+                || input.get() != TASK_ROW_BYTES) return null;
+        long historyId = isLong ? input.getLong(SHORT_BYTES + 1) : NO_HISTORY_ID;
+        if (isLong && (input.get(SHORT_BYTES) != 0 || historyId == NO_HISTORY_ID)) return null;
         Receipt receipt = new Receipt(
                 input.getInt(),
                 input.getLong(),
                 ByteString.copyFrom(input, TASK_ROW_BYTES),
                 input.getLong(),
                 input.getInt(),
-                input.getLong());
+                input.getLong(),
+                historyId);
         // A receipt that named a row of another table would make the owner parse that row as a task.
         return receipt.taskRow.byteAt(0) == RowKeys.TASK ? receipt : null;
     }
 
     public String format() {
-        ByteBuffer output = ByteBuffer.allocate(BYTES).put(FORMAT_VERSION).put((byte) TASK_ROW_BYTES);
+        boolean isLong = historyId != NO_HISTORY_ID;
+        ByteBuffer output = ByteBuffer.allocate(isLong ? LONG_BYTES : SHORT_BYTES)
+                .put(isLong ? LONG_VERSION : SHORT_VERSION)
+                .put((byte) TASK_ROW_BYTES);
         taskRow.copyTo(output.putInt(shard).putLong(tenureEpoch));
-        return Base64.getUrlEncoder()
-                .encodeToString(
-                        output.putLong(taskId).putInt(attempt).putLong(secret).array());
+        output.putLong(taskId).putInt(attempt).putLong(secret);
+        if (isLong) output.put((byte) 0).putLong(historyId);
+        return Base64.getUrlEncoder().encodeToString(output.array());
     }
 }

@@ -16,7 +16,7 @@ import java.util.Arrays;
  *
  * <pre>
  * dataLoss                           a DataLossMarker, until the shard is reconciled
- * dataLoss/1                         the epoch of the latest marker, from then on
+ * dataLoss/1                         the latest marker and the time of the reopening, from then on
  * format                             FormatRecord
  * format/1                           PartitionTotals of the shard
  * format/1/{queueId}                 PartitionTotals of a resident partition

@@ -25,6 +25,7 @@ import io.fenceq.protocol.v1.Subscription;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of one OpenStream call. */
@@ -54,6 +55,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     private @Nullable StreamSession session;
     private @Nullable ProducerHints producerHints;
     private @Nullable WorkerHints workerHints;
+    private OptionalLong reportedHistoryId = OptionalLong.empty();
     private int deferredResponseCount;
     private int pendingRequestCount;
     private long lastFrameNanos;
@@ -76,6 +78,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
                         .setName(gateway.context.nodeName)
                         .setIncarnation(gateway.router.membership.getIncarnation()));
         reportSlownessIfChanged();
+        reportHistoryIfChanged();
     }
 
     @Override
@@ -173,6 +176,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
                 : HEARTBEAT_DELAY_NANOS;
         if (gateway.context.getNanos() - lastFrameNanos > heartbeatDelayNanos) append(0);
         reportSlownessIfChanged();
+        reportHistoryIfChanged();
         if (session == null) return;
         session.offerCredits();
         session.acknowledgeStopIfDue();
@@ -187,6 +191,13 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         if (isReportedSlow == gateway.router.membership.isDrainedAsSlow()) return;
         isReportedSlow = !isReportedSlow;
         append(0).setSlow(isReportedSlow);
+    }
+
+    private void reportHistoryIfChanged() {
+        OptionalLong historyId = gateway.router.histories.getCatalogId();
+        if (historyId.equals(reportedHistoryId)) return;
+        reportedHistoryId = historyId;
+        append(0).setHistoryId(historyId.getAsLong());
     }
 
     private void postponeHeartbeat() {

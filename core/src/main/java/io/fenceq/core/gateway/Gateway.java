@@ -251,6 +251,7 @@ public final class Gateway implements Role {
             case CREATE_QUEUE -> queueRequests.createQueue(call, request);
             case GET_QUEUE -> queueRequests.getQueue(call, request.getGetQueue());
             case UPDATE_QUEUE -> queueRequests.updateQueue(call, request);
+            case END_REPLAY -> queueRequests.endReplay(call, request);
             case DELETE_QUEUE -> queueRequests.deleteQueue(call, request);
             case LIST_QUEUES -> queueRequests.listQueues(call, request);
             case SET_RATE_LIMIT, GET_RATE_LIMIT, DELETE_RATE_LIMIT, LIST_RATE_LIMITS ->

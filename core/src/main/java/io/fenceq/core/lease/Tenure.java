@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
@@ -36,6 +37,12 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     private static final int ID_OFFSET_BITS = 20;
     private static final int COMMIT_OVERHEAD_BYTES = 48;
+
+    /** Keeps a shard's epoch below that of a later restore. See {@link LeaseRecord#deriveEpochFromClock}. */
+    private static final long NANOS_PER_FENCING_EPOCH = 2 * MILLISECOND;
+
+    /** After a time without resends, this many more are not delayed. */
+    private static final int MAX_FENCING_EPOCH_BURST = 16;
 
     /** The state that this tenure commits. */
     public interface Listener {
@@ -97,6 +104,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     private @Nullable SequenceProbe pendingProbe;
 
+    // Nothing is sent before nextSendNanos, and only a sent commit or probe can cause a resend.
+    // Invariant: resends and probes have used at most 3 epochs, plus one per NANOS_PER_FENCING_EPOCH of this tenure.
+    private long nextSendNanos;
+    private final Timers.Timer sendTimer;
+
     public Tenure(Context context, StorePipelines pipelines, int shard, LeaseRecord lease, Listener listener) {
         this.context = context;
         this.pipelines = pipelines;
@@ -110,6 +122,8 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         confirmedSequence = lease.lastSequence();
         open = new Batch(confirmedSequence + 1);
         lastSealNanos = context.getNanos();
+        nextSendNanos = lastSealNanos - NANOS_PER_FENCING_EPOCH;
+        sendTimer = context.timers.create(() -> pipeline.schedule(this));
         shardTimeOffsetNanos = lease.shardTimeMillis() * MILLISECOND - lastSealNanos;
     }
 
@@ -220,9 +234,13 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
         while (!isFenced && (!unsent.isEmpty() || open.isNeeded)) {
             if (request.isFull()) return true;
+            if (context.getNanos() < nextSendNanos) {
+                sendTimer.scheduleBy(nextSendNanos);
+                return false;
+            }
             if (needsProbe()) {
                 if (pendingProbe != null) return false;
-                advanceEpoch();
+                advanceFencingEpoch();
                 pendingProbe = new SequenceProbe();
                 request.add(
                         new Commit(shard, owner, epoch, 0, 0, Mutations.EMPTY), COMMIT_OVERHEAD_BYTES, pendingProbe);
@@ -293,6 +311,13 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         nextIdOffset = 0;
     }
 
+    /** Starts the epoch of a resend or probe, which fences the commits in flight. */
+    private void advanceFencingEpoch() {
+        advanceEpoch();
+        nextSendNanos = Math.max(nextSendNanos, context.getNanos() - MAX_FENCING_EPOCH_BURST * NANOS_PER_FENCING_EPOCH)
+                + NANOS_PER_FENCING_EPOCH;
+    }
+
     private void confirmThrough(long sequence) {
         checkState(sequence < open.sequence, "unknown commit in the store: shard=%s, sequence=%s", shard, sequence);
         while (confirmedSequence < sequence) {
@@ -304,7 +329,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     private void resendUnconfirmedBatches() {
         context.metrics.increment(Counter.UNCERTAIN_WRITES);
-        advanceEpoch();
+        advanceFencingEpoch();
         resendEpoch = epoch;
         while (!sent.isEmpty()) {
             unprobedResendBytes += sent.getLast().mutations.getEncoded().length;

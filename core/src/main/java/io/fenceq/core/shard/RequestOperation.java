@@ -85,7 +85,9 @@ public abstract class RequestOperation extends TimedOperation {
 
     /** Only for an answer that no later owner can contradict. */
     public final void replyNow(ShardResponse.Builder response) {
-        responder.accept(response.setTenureEpoch(shard.tenure.getTenureEpoch()));
+        if (response.getQueuesCount() > 0) response.addAllSeenHistoryIds(request.getSeenHistoryIdsList());
+        responder.accept(
+                response.setTenureEpoch(shard.tenure.getTenureEpoch()).setHistoryId(shard.dataLoss.getHistoryId()));
     }
 
     /** Only for a retryable error of an operation that changed nothing. */
@@ -119,7 +121,7 @@ public abstract class RequestOperation extends TimedOperation {
     @Override
     public final @Nullable QueueDescriptor findLazyQueue(long queueId) {
         for (LazyQueue queue : request.getLazyQueuesList()) {
-            if (queue.getQueueId() == queueId && !shard.dataLoss.isBeforeLoss(queue.getReadEpoch())) {
+            if (queue.getQueueId() == queueId && !shard.dataLoss.isBeforeLoss(queue)) {
                 return RowValues.parseValue(
                         QueueDescriptor.parser(), queue.getEncodedQueue().toByteArray());
             }

@@ -39,6 +39,7 @@ import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -315,7 +316,8 @@ class StoreNodeTest {
                         SHARD, lease.tenureEpoch(), lease.lastSequence(), List.of(DataLossMarker.createKey())));
                 assertEquals(
                         lease.epoch(),
-                        DataLossMarker.decodeEpoch(marker.values().get(0)));
+                        DataLossMarker.decode(ByteBuffer.wrap(marker.values().get(0)))
+                                .epoch());
                 lostEpoch = lease.epoch();
                 cluster.stopNode("store-0");
             }

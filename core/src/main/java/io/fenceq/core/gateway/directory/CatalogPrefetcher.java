@@ -64,7 +64,7 @@ public final class CatalogPrefetcher {
         if (pageToken.isEmpty()) routes.clear();
         boolean hasMore = page.getHasMore();
         for (QueueDescriptor queue : page.getQueuesList()) {
-            QueueRoute route = directory.cacheRouteIfSpare(queue);
+            QueueRoute route = directory.cacheRouteIfSpare(queue, page);
             if (route == null || routes.size() == router.context.options.maxCachedQueues()) {
                 hasMore = false;
                 break;

@@ -74,6 +74,7 @@ public final class QueueDirectory {
                 return size() > context.options.maxCachedQueues();
             }
         };
+        router.histories.setNewIdListener(routesByName::clear);
     }
 
     /** Passes on the queue's route, which may be that of a deleted queue, or fails {@code call}. */
@@ -116,9 +117,9 @@ public final class QueueDirectory {
 
     /** Returns the cached route of {@code queue}, or null if adding it would evict another. */
     @Nullable
-    QueueRoute cacheRouteIfSpare(QueueDescriptor queue) {
+    QueueRoute cacheRouteIfSpare(QueueDescriptor queue, ShardResponse page) {
         if (routesByName.size() < context.options.maxCachedQueues())
-            routesByName.putIfAbsent(queue.getName(), toRoute(queue));
+            routesByName.putIfAbsent(queue.getName(), createRoute(queue, page));
         return routesByName.get(queue.getName());
     }
 
@@ -157,7 +158,7 @@ public final class QueueDirectory {
     /** Returns the descriptor of queue {@code name} in a response of the catalog, and caches or forgets its route. */
     public Optional<QueueDescriptor> updateRoute(String name, ShardResponse response) {
         Optional<QueueDescriptor> queue = response.getQueuesList().stream().findFirst();
-        if (queue.isPresent()) routesByName.put(name, toRoute(queue.get()));
+        if (queue.isPresent()) routesByName.put(name, createRoute(queue.get(), response));
         else routesByName.remove(name);
         return queue;
     }
@@ -312,11 +313,16 @@ public final class QueueDirectory {
         });
     }
 
+    /** Only a route that was cached from the catalog's response can create partitions in a shard that has had a loss. */
     public QueueRoute toRoute(QueueDescriptor queue) {
-        return QueueRoute.of(
-                queue,
-                context.layout.getShardCount(),
-                context.getWallMillis() - Call.TIMEOUT_NANOS / Context.MILLISECOND);
+        QueueRoute cached = routesByName.get(queue.getName());
+        return cached != null && cached.queueId() == queue.getQueueId()
+                ? cached
+                : createRoute(queue, ShardResponse.getDefaultInstance());
+    }
+
+    private QueueRoute createRoute(QueueDescriptor queue, ShardResponse response) {
+        return QueueRoute.of(queue, context.layout.getShardCount(), response);
     }
 
     /** Commits that the shard has lost may have used any task ID of an earlier epoch. */

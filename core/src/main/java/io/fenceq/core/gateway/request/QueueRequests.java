@@ -16,6 +16,7 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.v1.DeleteQueueResponse;
+import io.fenceq.protocol.v1.EndReplayResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.ListQueuesResponse;
@@ -56,6 +57,22 @@ public final class QueueRequests {
                 name,
                 request,
                 queue -> call.reply(Response.newBuilder().setUpdateQueue(queue)),
+                () -> QueueDirectory.failNotFound(call, name));
+    }
+
+    public void endReplay(Call call, Request request) {
+        if (!request.getEndReplay().hasQueue()) {
+            routeToCatalog(call, request);
+            return;
+        }
+        String name = request.getEndReplay().getQueue();
+        changeQueue(
+                call,
+                name,
+                request,
+                queue -> call.reply(Response.newBuilder()
+                        .setEndReplay(EndReplayResponse.newBuilder()
+                                .setPaused(queue.getSettings().getPaused()))),
                 () -> QueueDirectory.failNotFound(call, name));
     }
 
@@ -161,15 +178,19 @@ public final class QueueRequests {
 
     /** For the requests that the catalog answers alone. */
     public void routeToCatalog(Call call, Request request) {
+        router.send(call, createCatalogRequest(call, request), response -> call.reply(response.getResponse()));
+    }
+
+    private static ShardRequest.Builder createCatalogRequest(Call call, Request request) {
         ShardRequest.Builder subrequest = Changes.isChange(request)
                 ? ChangeIds.createRequest(call, request)
                 : ShardRequest.newBuilder().setRequest(request);
-        router.send(call, subrequest.setShard(Context.CATALOG_SHARD), response -> call.reply(response.getResponse()));
+        return subrequest.setShard(Context.CATALOG_SHARD);
     }
 
     private void changeQueue(
             Call call, String name, Request request, Consumer<Queue.Builder> onQueue, Runnable onAbsent) {
-        router.send(call, ChangeIds.createRequest(call, request).setShard(Context.CATALOG_SHARD), response -> {
+        router.send(call, createCatalogRequest(call, request), response -> {
             Optional<QueueDescriptor> queue = directory.updateRoute(name, response);
             if (queue.isEmpty()) {
                 onAbsent.run();

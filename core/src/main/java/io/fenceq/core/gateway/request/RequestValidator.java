@@ -161,6 +161,10 @@ public final class RequestValidator {
             case LEASE_TASKS -> checkPoll(request.getLeaseTasks());
             case CREATE_QUEUE -> checkCreation(request.getCreateQueue());
             case GET_QUEUE -> checkName("queue", request.getGetQueue().getQueue());
+            case END_REPLAY -> {
+                if (request.getEndReplay().hasQueue())
+                    checkName("queue", request.getEndReplay().getQueue());
+            }
             case DELETE_QUEUE -> checkName("queue", request.getDeleteQueue().getQueue());
             case UPDATE_QUEUE -> {
                 checkName("queue", request.getUpdateQueue().getQueue());

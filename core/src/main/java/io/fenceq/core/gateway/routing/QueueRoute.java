@@ -5,8 +5,11 @@ import io.fenceq.core.common.Labels;
 import io.fenceq.core.proto.LazyQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Partitioning;
-import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.DataLossMarker;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable fields of a queue, which say where its tasks are. */
@@ -18,8 +21,8 @@ public record QueueRoute(
         int partitionCount,
         int shardCount,
         @Nullable LazyQueue lazyQueue) {
-    /** {@code readMillis} is a wall time before the catalog returned {@code queue}. */
-    public static QueueRoute of(QueueDescriptor queue, int shardCount, long readMillis) {
+    /** {@code queue} is in {@code response}, which is from the catalog. */
+    public static QueueRoute of(QueueDescriptor queue, int shardCount, ShardResponse response) {
         var group = queue.getGroup();
         return new QueueRoute(
                 queue.getName(),
@@ -28,14 +31,16 @@ public record QueueRoute(
                 group.getFirstShard(),
                 group.getPartitionCount(),
                 shardCount,
-                queue.getHasLazyPartitions() ? createLazyQueue(queue, readMillis) : null);
+                queue.getHasLazyPartitions() ? createLazyQueue(queue, response) : null);
     }
 
-    private static LazyQueue createLazyQueue(QueueDescriptor queue, long readMillis) {
+    private static LazyQueue createLazyQueue(QueueDescriptor queue, ShardResponse response) {
+        Set<Long> historyIds = new LinkedHashSet<>(response.getSeenHistoryIdsList());
+        if (response.getHistoryId() != DataLossMarker.NO_HISTORY_ID) historyIds.add(response.getHistoryId());
         return LazyQueue.newBuilder()
                 .setQueueId(queue.getQueueId())
                 .setEncodedQueue(Labels.createPartitionCopy(queue).toByteString())
-                .setReadEpoch(LeaseRecord.deriveEpochFromClock(readMillis))
+                .addAllHistoryIds(historyIds)
                 .build();
     }
 

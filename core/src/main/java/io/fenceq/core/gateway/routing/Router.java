@@ -75,6 +75,7 @@ public final class Router {
     public final Context context;
     public final KnownMembership membership;
     public final PauseDetector pauses;
+    public final KnownHistories histories = new KnownHistories();
     final int gatewayIndex;
     public final FrameWriter.Outbox outbox;
 
@@ -124,7 +125,11 @@ public final class Router {
     public void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
         request.setTransitMillis(call.transitMillis)
                 .setCallIdPrefix(Long.hashCode(membership.getIncarnation() + gatewayIndex));
-        if (call.callOrder != null) request.setCallOrder(call.callOrder);
+        if (call.callOrder != null)
+            request.setCallOrder(call.callOrder).setIsFromOtherHistory(histories.isFromOtherHistory(call.callOrder));
+        if (request.getShard() == Context.CATALOG_SHARD
+                && !histories.getSeenIds().isEmpty())
+            request.clearSeenHistoryIds().addAllSeenHistoryIds(histories.getSeenIds());
         if (call.selection != null) request.setSelection(call.selection);
         if (call.isOverShare) request.setIsOverGatewayShare(true);
         if ((request.hasRequest() || request.hasScanTasks())
@@ -186,7 +191,9 @@ public final class Router {
     }
 
     void handleResponse(Subrequest subrequest, ShardResponse response) {
-        observeTenure(subrequest.request.getShard(), response.getTenureEpoch());
+        int shard = subrequest.request.getShard();
+        if (observeTenure(shard, response.getTenureEpoch()) && response.getTenureEpoch() > 0)
+            histories.recordId(shard, response.getHistoryId());
         switch (response.getRejection()) {
             case NOT_OWNER, TOO_EARLY -> delaySubrequest(subrequest);
             case IN_DOUBT -> retryUncertainSubrequest(subrequest);

@@ -24,6 +24,8 @@ import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.core.shard.row.MessageRow;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CreateQueueRequest;
+import io.fenceq.protocol.v1.EndReplayRequest;
+import io.fenceq.protocol.v1.EndReplayResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ListQueuesRequest;
 import io.fenceq.protocol.v1.Problem;
@@ -56,6 +58,10 @@ public final class CatalogOperation extends RequestOperation {
             case CREATE_QUEUE -> createQueue(clientRequest.getCreateQueue());
             case UPDATE_QUEUE -> updateQueue(clientRequest.getUpdateQueue());
             case DELETE_QUEUE -> beginDeletion(clientRequest.getDeleteQueue().getQueue());
+            case END_REPLAY -> {
+                if (clientRequest.getEndReplay().hasQueue()) endReplayOfQueue(clientRequest.getEndReplay());
+                else endReplayOfCluster();
+            }
             case LIST_QUEUES -> listQueues(clientRequest.getListQueues());
             default -> {
                 if (request.hasLookUpQueue()) lookUpQueue(request.getLookUpQueue());
@@ -77,6 +83,8 @@ public final class CatalogOperation extends RequestOperation {
             replyWithQueue(row.getValue());
         } else if (queue != null
                 && lookUp.getIsStaleAllowed()
+                // Only a commit shows that this owner has outlasted a loss that it does not know of.
+                && request.getSeenHistoryIdsList().stream().allMatch(id -> id == shard.dataLoss.getHistoryId())
                 && row.writeSequence <= shard.tenure.getConfirmedSequence()) {
             replyNow(ShardResponse.newBuilder().addQueues(queue));
         } else {
@@ -108,7 +116,6 @@ public final class CatalogOperation extends RequestOperation {
 
             catalog.setLastQueueId(catalog.getLastQueueId() + 1);
             if (group == null) group = createGroup(creation, catalog);
-            if (creation.getQueue().equals(ReplayRecords.END_MARKER_QUEUE)) ReplayRecords.endReplay(catalog);
             catalogRow.setValue(catalog.build());
             groupRow.setValue(
                     group.toBuilder().setQueueCount(group.getQueueCount() + 1).build());
@@ -120,7 +127,6 @@ public final class CatalogOperation extends RequestOperation {
                     .setIsCreatedDuringReplay(ReplayRecords.mayBeRunning(catalog))
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
                     .putAllLabels(creation.getLabelsMap())
-                    .removeLabels(ReplayRecords.PROBE_LABEL)
                     .build());
             isLazyCreation = group.getPartitionCount() > 1
                     && group.getQueueCount() >= shard.context.options.getMaxIdlePartitions();
@@ -183,11 +189,10 @@ public final class CatalogOperation extends RequestOperation {
             boolean endsReplay = queue.getAwaitsReplay() && update.getSettings().hasPaused();
             var catalogRow = endsReplay ? requireMessage(CATALOG_KEY, CatalogRecord.parser()) : null;
             if (isWaiting()) return;
-            QueueDescriptor.Builder next =
-                    createNextVersion(queue).mergeSettings(ReplayRecords.selectSettings(queue, update));
+            QueueDescriptor.Builder next = createNextVersion(queue).mergeSettings(update.getSettings());
             if (update.getSettings().hasPaused()) next.clearAwaitsReplay().clearIsCreatedDuringReplay();
             update.getRemovedLabelsList().forEach(next::removeLabels);
-            next.putAllLabels(update.getLabelsMap()).removeLabels(ReplayRecords.PROBE_LABEL);
+            next.putAllLabels(update.getLabelsMap());
             String excess = Labels.findExcess(next.getLabelsMap());
             if (excess != null) {
                 refuseChange(ErrorCode.INVALID_ARGUMENT, excess);
@@ -204,6 +209,32 @@ public final class CatalogOperation extends RequestOperation {
             }
         }
         replyWithQueue(row.getValue());
+    }
+
+    private void endReplayOfQueue(EndReplayRequest ending) {
+        var row = requireQueue(ending.getQueue());
+        if (isWaiting()) return;
+        QueueDescriptor queue = row.getValue();
+        if (queue == null || !ReplayRecords.hasRestoredSettings(queue, ending)) {
+            replyWithQueue(queue);
+            return;
+        }
+        boolean wasPaused = ending.hasPaused() ? ending.getPaused() : queue.getWasPausedInBackup();
+        var update = UpdateQueueRequest.newBuilder().setQueue(queue.getName());
+        update.getSettingsBuilder().setPaused(wasPaused && queue.getSettings().getPaused());
+        updateQueue(update.build());
+    }
+
+    private void endReplayOfCluster() {
+        var row = requireMessage(CATALOG_KEY, CatalogRecord.parser());
+        if (isWaiting()) return;
+        CatalogRecord stored = row.getValue();
+        if (stored != null) {
+            CatalogRecord.Builder catalog = stored.toBuilder();
+            ReplayRecords.endReplay(catalog);
+            row.setValue(catalog.build());
+        }
+        replyAfterCommit(Response.newBuilder().setEndReplay(EndReplayResponse.getDefaultInstance()));
     }
 
     private void beginDeletion(String name) {

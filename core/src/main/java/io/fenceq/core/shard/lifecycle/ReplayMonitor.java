@@ -58,8 +58,7 @@ public final class ReplayMonitor {
                     ? CatalogRecord.getDefaultInstance()
                     : RowValues.parseValue(CatalogRecord.parser(), value);
             if (!ReplayRecords.mayBeRunning(catalog)) recordEnd();
-            else if (catalog.getAwaitsEndMarker())
-                recordWait("queue=" + ReplayRecords.END_MARKER_QUEUE + " is created");
+            else if (catalog.getAwaitsEndRequest()) recordWait("`paused` is set on them");
             else findAwaitedQueue(catalog, 1);
         });
     }

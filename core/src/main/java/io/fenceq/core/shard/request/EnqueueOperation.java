@@ -166,9 +166,7 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Only duplicates pass: a lost task can belong between a duplicate and the next task of the request. */
     private boolean checkCallOrder() {
-        if (!request.hasCallOrder()
-                || !shard.dataLoss.isBeforeLoss(request.getCallOrder())
-                || items.stream().allMatch(item -> item.task.exists())) return true;
+        if (!shard.dataLoss.isBeforeLoss(request) || items.stream().allMatch(item -> item.task.exists())) return true;
         replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
         return false;
     }

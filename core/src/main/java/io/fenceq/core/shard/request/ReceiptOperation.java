@@ -50,7 +50,7 @@ final class ReceiptOperation extends RequestOperation {
 
     @Override
     public void run() {
-        if (receipt.tenureEpoch() > shard.tenure.getTenureEpoch()) {
+        if (receipt.tenureEpoch() > shard.tenure.getTenureEpoch() && !shard.dataLoss.isBeforeLoss(receipt)) {
             // A later owner issued the receipt, so this commit is fenced and the gateway retries. Otherwise it is
             // forged.
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
@@ -65,7 +65,7 @@ final class ReceiptOperation extends RequestOperation {
         if (isWaiting() || (isVisible && !CallerChecks.checkTask(this, task))) return;
         Outcome outcome = task.record.outcome;
         boolean isLatestAttempt = task.record.taskId == receipt.taskId() && task.record.attempt == receipt.attempt();
-        if (!(isVisible && isLatestAttempt) && shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
+        if (!(isVisible && isLatestAttempt) && shard.dataLoss.isBeforeLoss(receipt)) {
             rejectStale(ErrorCode.STALE_ATTEMPT, ISSUED_BEFORE_LOSS);
         } else if (!isVisible) {
             failAfterCommit(ErrorCode.TASK_NOT_FOUND, "receipt names no known task: taskId=" + receipt.taskId());
@@ -77,7 +77,7 @@ final class ReceiptOperation extends RequestOperation {
             rejectStale(ErrorCode.STALE_ATTEMPT, "has ended; the task is " + task.getState());
         } else if (task.record.leaseSecret != receipt.secret()) {
             failAfterCommit(ErrorCode.INVALID_ARGUMENT, "receipt was not issued by this cluster");
-        } else if (shard.dataLoss.isBeforeLoss(receipt.tenureEpoch())) {
+        } else if (shard.dataLoss.isBeforeLoss(receipt)) {
             rejectStale(ErrorCode.STALE_ATTEMPT, ISSUED_BEFORE_LOSS);
         } else if (clientRequest.getExtendLease().getConfirmOnly()) {
             shard.lifecycle.setAttemptConfirmed(task, true);

@@ -1,10 +1,16 @@
 package io.fenceq.core.shard.row;
 
+import static io.fenceq.store.DataLossMarker.NO_HISTORY_ID;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.fenceq.core.common.Receipt;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.LazyQueue;
+import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.CallOrder;
@@ -16,7 +22,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest restore or recovery of a shard, which keeps its tasks from repeating the attempt numbers of lost commits.
+ * The latest restore or recovery of a shard. It tells which receipts, routes and calls are from before it (journal/history-id.md),
+ * and keeps the shard's tasks from repeating the attempt numbers of lost commits.
  *
  * <p>Invariant: at any time, a task's attempt is at most {@link #getAttemptBound} of that time. The bound depends only on
  * the clock, so it also covers an earlier restore of the same backup. See journal/backup.md.
@@ -30,14 +37,14 @@ public final class DataLossRow extends Row {
 
     private static final long SLOW_GROWTH_INTERVAL_MILLIS = 1000;
 
+    /** The length of a row of 0.4.1: the epoch, and the wall time and shard time of the reopening. */
+    private static final int UNVERSIONED_ROW_BYTES = 3 * Long.BYTES;
+
     /** The epoch of the latest {@link DataLossMarker}, or 0 if the shard never had one. */
     private long epoch;
 
-    /** Null if there was no loss, or if an owner of 0.4.0 reconciled the shard. */
-    private @Nullable Reopening reopening;
-
-    /** The time at which the shard first served after the loss. */
-    private record Reopening(long wallMillis, long shardTimeMillis) {}
+    /** The shard time at which the shard first served after the loss. Null if there was none, or if 0.4.0 reconciled it. */
+    private @Nullable Long reopeningMillis;
 
     public DataLossRow(ShardStorage storage) {
         super(storage, RowKeys.forDataLoss());
@@ -48,29 +55,40 @@ public final class DataLossRow extends Row {
         return epoch;
     }
 
+    public long getHistoryId() {
+        return storage.historyId;
+    }
+
     /** Returns whether the commits that followed one of {@code otherEpoch} may be lost. */
     public boolean isBeforeLoss(long otherEpoch) {
         return otherEpoch < epoch;
     }
 
+    /** Only the epoch shows a loss under a release before 0.5.0, which drew no history ID. */
+    public boolean isBeforeLoss(Receipt receipt) {
+        return receipt.historyId() != getHistoryId() || isBeforeLoss(receipt.tenureEpoch());
+    }
+
+    /** Returns whether {@code queue} may lack a change or deletion that this shard has lost. */
+    public boolean isBeforeLoss(LazyQueue queue) {
+        return getHistoryId() != NO_HISTORY_ID && !queue.getHistoryIdsList().contains(getHistoryId());
+    }
+
     /**
-     * Returns whether a producer ordered a task without regard to the loss. A replay can start once the store is restored,
-     * and then waits for the shard. So only a call that has ended counts as earlier until the reopening.
+     * Returns whether a producer may have ordered the tasks of {@code enqueue} without regard to the loss. If the history ID does
+     * not decide that, only a call that is younger than the reopening is safe. Shard time never runs fast, so it errs toward true.
      */
-    public boolean isBeforeLoss(CallOrder order) {
-        if (reopening == null) return false;
-        // Shard time stops in an outage, and the wall clock can step back.
-        long elapsedMillis = Math.max(
-                storage.context.getWallMillis() - reopening.wallMillis(),
-                storage.tenure.getShardTimeMillis() - reopening.shardTimeMillis());
-        if (!order.getRepeat())
-            elapsedMillis += Math.max(0, LeaseRecord.deriveEpochFromClock(reopening.wallMillis()) - epoch);
-        return order.getAgeMillis() > elapsedMillis;
+    public boolean isBeforeLoss(ShardRequest enqueue) {
+        if (reopeningMillis == null || !enqueue.hasCallOrder()) return false;
+        CallOrder order = enqueue.getCallOrder();
+        if (getHistoryId() != NO_HISTORY_ID && order.getHistoryId() == getHistoryId()) return false;
+        return enqueue.getIsFromOtherHistory()
+                || order.getAgeMillis() > storage.tenure.getShardTimeMillis() - reopeningMillis;
     }
 
     /** Ends the shard's reconciliation. */
     public void recordReopening() {
-        reopening = new Reopening(storage.context.getWallMillis(), storage.tenure.getShardTimeMillis());
+        reopeningMillis = storage.tenure.getShardTimeMillis();
         markChanged();
     }
 
@@ -95,29 +113,30 @@ public final class DataLossRow extends Row {
         return task.attempt < getAttemptBound(task, clockEpoch) ? 0 : SLOW_GROWTH_INTERVAL_MILLIS;
     }
 
-    /** Accepts this row's value and the marker's. */
+    /** Accepts this row's value, or that of the marker that replaces it. */
     @Override
     public void decode(byte[] value) {
-        epoch = Math.max(epoch, DataLossMarker.decodeEpoch(value));
-        ByteBuffer times = ByteBuffer.wrap(value).position(Long.BYTES);
-        if (times.hasRemaining()) reopening = new Reopening(times.getLong(), times.getLong());
+        ByteBuffer input = ByteBuffer.wrap(value);
+        DataLossMarker marker = value.length == UNVERSIONED_ROW_BYTES
+                ? new DataLossMarker(input.getLong(), NO_HISTORY_ID)
+                : DataLossMarker.decode(input);
+        epoch = marker.epoch();
+        storage.historyId = marker.historyId();
+        if (input.hasRemaining()) reopeningMillis = input.getLong(value.length - Long.BYTES);
     }
 
-    /** Replaces the marker. Release 0.4.0 reads only the epoch. */
+    /** Replaces the marker with a copy of it, followed by reopeningMillis. */
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
         mutations.delete(DataLossMarker.createKey());
-        Reopening times = requireNonNull(reopening);
-        ByteBuffer value = ByteBuffer.allocate(estimateBytes())
-                .put(DataLossMarker.encodeEpoch(epoch))
-                .putLong(times.wallMillis())
-                .putLong(times.shardTimeMillis());
-        mutations.put(key.toByteArray(), value.array(), Mutations.NEVER_EXPIRES);
+        byte[] value = Bytes.concat(
+                new DataLossMarker(epoch, getHistoryId()).encode(), Longs.toByteArray(requireNonNull(reopeningMillis)));
+        mutations.put(key.toByteArray(), value, Mutations.NEVER_EXPIRES);
     }
 
     @Override
     public int estimateBytes() {
-        return 3 * Long.BYTES;
+        return 4 * Long.BYTES;
     }
 
     private static int getAttemptBound(MutableTaskRecord task, long clockEpoch) {

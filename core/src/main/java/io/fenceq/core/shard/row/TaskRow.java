@@ -166,7 +166,8 @@ public final class TaskRow extends Row {
                         key,
                         record.taskId,
                         record.attempt,
-                        record.leaseSecret)
+                        record.leaseSecret,
+                        storage.historyId)
                 .format();
     }
 

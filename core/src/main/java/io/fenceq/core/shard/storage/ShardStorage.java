@@ -12,6 +12,9 @@ public final class ShardStorage {
     public final ShardReader reader;
     public final RowCache rows;
 
+    /** See {@link io.fenceq.store.DataLossMarker}. It is constant once the shard has opened. */
+    public long historyId;
+
     public ShardStorage(Context context, RowResources resources, Tenure tenure, ShardReader reader) {
         this.context = context;
         this.resources = resources;

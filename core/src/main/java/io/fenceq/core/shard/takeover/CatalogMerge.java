@@ -93,12 +93,6 @@ public final class CatalogMerge {
         return storedGroupsByName;
     }
 
-    /** Returns whether a shard has a partition or tombstone of a queue {@code name} whose creation the catalog lacks. */
-    boolean isCreationLost(String name) {
-        QueueCopy queue = latestCopiesByName.get(name);
-        return queue != null && queue.queueId() > storedCatalog.getLastQueueId();
-    }
-
     /** The catalog has seen the creation of every queue up to its last ID. */
     private boolean isDeletedFromCatalog(QueueCopy queue) {
         return queue.queueId() <= storedCatalog.getLastQueueId()

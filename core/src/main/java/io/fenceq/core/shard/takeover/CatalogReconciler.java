@@ -238,8 +238,8 @@ final class CatalogReconciler {
         CatalogRecord.Builder catalog = stored.toBuilder().clearIsRestored();
         if (stored.getIsRestored()) {
             catalog.setAwaitsPausedQueues(queues.stream().allMatch(QueueCopy::wasPausedInBackup))
-                    .setAwaitsEndMarker(queues.isEmpty());
-        } else if (!ReplayRecords.mayBeRunning(stored) || merge.isCreationLost(ReplayRecords.END_MARKER_QUEUE)) {
+                    .setAwaitsEndRequest(queues.isEmpty());
+        } else if (!ReplayRecords.mayBeRunning(stored)) {
             ReplayRecords.endReplay(catalog);
             return catalog;
         }

@@ -1,20 +1,26 @@
 package io.fenceq.core.shard.takeover;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.shard.lifecycle.ReplayMonitor;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.Mutations;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the rows of a backup for a new cluster, which starts paused and with a {@link DataLossMarker} in each shard. */
 public final class RestoredRows {
     /** The row format version of a shard whose restore has not finished. Brokers refuse it. */
     static final int UNFINISHED_FORMAT_VERSION = 0;
+
+    /** The tables whose rows {@link #convertValueInPlace} changes. None of their rows expires. */
+    public static final List<Byte> PAUSED_TABLES = List.of(RowKeys.CATALOG, RowKeys.QUEUE_NAME, RowKeys.PARTITION);
 
     private RestoredRows() {}
 
@@ -56,13 +62,23 @@ public final class RestoredRows {
             case RowKeys.CATALOG ->
                 RowValues.parseValue(CatalogRecord.parser(), value).toBuilder()
                         .setIsRestored(true)
-                        .clearAwaitsEndMarker()
+                        .clearAwaitsEndRequest()
                         .build()
                         .toByteArray();
-            case RowKeys.QUEUE_NAME -> pauseQueue(value);
-            case RowKeys.PARTITION -> key[key.length - 1] == RowKeys.DESCRIPTOR_SUFFIX ? pauseQueue(value) : value;
-            default -> value;
+            default -> isDescriptor(key) ? pauseQueue(value) : value;
         };
+    }
+
+    /** Like {@link #convertValue}, for a row of {@link #PAUSED_TABLES} that an interrupted run may have converted already. */
+    public static byte[] convertValueInPlace(byte[] key, byte[] value) {
+        boolean isConverted = isDescriptor(key)
+                && ReplayMonitor.isPausedByRestore(RowValues.parseValue(QueueDescriptor.parser(), value));
+        return isConverted ? value : requireNonNull(convertValue(key, value));
+    }
+
+    private static boolean isDescriptor(byte[] key) {
+        return key[0] == RowKeys.QUEUE_NAME
+                || (key[0] == RowKeys.PARTITION && key[key.length - 1] == RowKeys.DESCRIPTOR_SUFFIX);
     }
 
     /** The version stays, so a partition's copy is older than the catalog's exactly if it was before. */

@@ -135,8 +135,9 @@ public final class ShardLoader {
 
     private void loadRow(ReadResult.Row row) {
         if (row.key()[0] == RowKeys.DATA_LOSS) {
+            // A marker sorts before the row of an earlier loss, and replaces it.
+            if (!hasDataLossMarker) shard.dataLoss.decode(row.value());
             hasDataLossMarker |= Arrays.equals(row.key(), DataLossMarker.createKey());
-            shard.dataLoss.decode(row.value());
         } else if (row.key()[0] == RowKeys.FORMAT && row.key().length > 1) {
             if (hasDataLossMarker) shard.partitions.resident.discardStoredIndex();
             else loadIndexRow(row);

@@ -1,0 +1,140 @@
+package io.fenceq.cli.backup;
+
+import com.google.common.collect.Lists;
+import io.fenceq.cli.connection.ConnectionOptions;
+import io.fenceq.client.FenceqClient;
+import io.fenceq.client.FenceqException;
+import io.fenceq.core.shard.takeover.CatalogMerge.QueueCopy;
+import io.fenceq.protocol.v1.EndReplayRequest;
+import io.fenceq.protocol.v1.EndReplayResponse;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.ListQueuesRequest;
+import io.fenceq.protocol.v1.ListQueuesResponse;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "resume", description = "After a restore, resume the queues that were not paused before it.")
+final class ResumeCommand implements Callable<Integer> {
+    private static final int MAX_CONCURRENT_REQUESTS = 256;
+
+    @Parameters(
+            paramLabel = "FILE",
+            arity = "0..1",
+            description = "The backup file. Without it, the command visits all queues.")
+    @Nullable
+    Path file;
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        BackupSummary summary = file == null ? null : BackupSummary.verifyFile(file);
+        try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
+            if (summary == null) resumeAllQueues(client);
+            else resumeQueuesOfBackup(client, summary);
+        }
+        return 0;
+    }
+
+    private static void resumeAllQueues(FenceqClient client) throws IOException, InterruptedException {
+        List<EndReplayResponse> results = new ArrayList<>();
+        var listing = ListQueuesRequest.newBuilder().setPageSize(MAX_CONCURRENT_REQUESTS);
+        do {
+            ListQueuesResponse page = awaitResponse(client.callAsync(
+                            Request.newBuilder().setListQueues(listing).build()))
+                    .orElseThrow()
+                    .getListQueues();
+            results.addAll(sendRequests(
+                    client,
+                    Lists.transform(
+                            page.getQueuesList(),
+                            queue -> EndReplayRequest.newBuilder()
+                                    .setQueue(queue.getQueue())
+                                    .build())));
+            listing.setPageToken(page.getNextPageToken());
+        } while (!listing.getPageToken().isEmpty());
+        sendRequests(client, List.of(EndReplayRequest.getDefaultInstance()));
+        long pausedCount = countPausedQueues(results);
+        System.out.println("The replay has ended: " + (results.size() - pausedCount) + " queues run, and " + pausedCount
+                + " stay paused until `fenceq queue resume`.");
+    }
+
+    private void resumeQueuesOfBackup(FenceqClient client, BackupSummary summary)
+            throws IOException, InterruptedException {
+        if (summary.queueCount() == 0) sendRequests(client, List.of(EndReplayRequest.getDefaultInstance()));
+        sendRequests(client, Lists.transform(summary.pausedQueues(), ResumeCommand::createRequest));
+        List<EndReplayResponse> results =
+                sendRequests(client, Lists.transform(summary.runningQueues(), ResumeCommand::createRequest));
+        if (results.isEmpty() && !summary.runningQueues().isEmpty()) {
+            throw new IOException("the cluster has none of the backup's "
+                    + summary.runningQueues().size() + " running queues; check that it was restored from " + file);
+        }
+        long pausedCount = countPausedQueues(results);
+        System.out.println(
+                "Resumed " + (results.size() - pausedCount) + " of the backup's " + summary.queueCount() + " queues.");
+        if (pausedCount > 0)
+            System.out.println(pausedCount
+                    + " queues were changed after the restore, and stay paused until `fenceq queue resume`.");
+    }
+
+    private static EndReplayRequest createRequest(QueueCopy queue) {
+        var request = EndReplayRequest.newBuilder().setQueue(queue.name()).setPaused(queue.isPaused());
+        // A restore abandons an unfinished deletion, with one more version.
+        if (!queue.isPaused())
+            request.setBackupQueueId(queue.queueId()).setBackupVersion(queue.version() + (queue.isDeleting() ? 1 : 0));
+        return request.build();
+    }
+
+    private static long countPausedQueues(List<EndReplayResponse> results) {
+        return results.stream().filter(EndReplayResponse::getPaused).count();
+    }
+
+    /** Returns no result for a queue that does not exist. */
+    private static List<EndReplayResponse> sendRequests(FenceqClient client, List<EndReplayRequest> requests)
+            throws IOException, InterruptedException {
+        List<EndReplayResponse> results = new ArrayList<>();
+        for (List<EndReplayRequest> page : Lists.partition(requests, MAX_CONCURRENT_REQUESTS)) {
+            for (var call :
+                    page.stream().map(request -> sendRequest(client, request)).toList())
+                awaitResponse(call).ifPresent(response -> results.add(response.getEndReplay()));
+        }
+        return results;
+    }
+
+    private static CompletableFuture<Response> sendRequest(FenceqClient client, EndReplayRequest request) {
+        CompletableFuture<Response> call =
+                client.callAsync(Request.newBuilder().setEndReplay(request).build());
+        if (!request.hasQueue()) return call;
+        // The outcome is unknown if a retry finds the queue deleted. A read then says QUEUE_NOT_FOUND.
+        var query = GetQueueRequest.newBuilder().setQueue(request.getQueue());
+        return call.exceptionallyCompose(failure -> client.callAsync(
+                        Request.newBuilder().setGetQueue(query).build())
+                .thenCompose(response -> CompletableFuture.failedFuture(failure)));
+    }
+
+    /** Returns no response for QUEUE_NOT_FOUND. */
+    private static Optional<Response> awaitResponse(CompletableFuture<Response> call)
+            throws IOException, InterruptedException {
+        try {
+            return Optional.of(call.get());
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof FenceqException problem && problem.getCode() == ErrorCode.QUEUE_NOT_FOUND)
+                return Optional.empty();
+            throw new IOException("cannot resume every queue; run the command again: " + e.getMessage(), e);
+        }
+    }
+}

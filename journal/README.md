@@ -57,6 +57,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [A week of task keys](retention.md) | The rows of finished tasks |
 | [Transport and the store's request path](transport.md) | Connections between nodes |
 | [The store on PostgreSQL](postgres-store.md) | The same contract in SQL |
+| [Which PostgreSQL servers brokers accept](postgres-loss-detection.md) | A changed server needs evidence that it has every commit; otherwise a recovery in place |
 
 | Interfaces | Subject |
 |---|---|
@@ -112,7 +113,6 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A crash during the restore of a 0.4.0 checkpoint could stop a node for good](checkpoint-without-term.md)
 - [A database password appeared in errors](password-in-errors.md)
 - [A default isolation level stopped brokers](postgres-default-isolation.md)
-- [A detached synchronous standby is refused](detached-standby-refused.md)
 - [A dialog cancelled successors that it had not counted](dialog-cancels-uncounted-successors.md)
 - [A discarded task key became a task](discarded-task-key-becomes-task.md)
 - [A disconnected broker blocked all starts](postgres-migration-lock.md)
@@ -157,7 +157,6 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A poll returned nothing during a store outage](poll-is-empty-during-store-outage.md)
 - [A poll's response exceeded its size limit](poll-size-limit.md)
 - [A power loss undid a revocation](power-loss-undid-file-changes.md)
-- [A primary that restarted in standby mode was refused](restarted-primary-refused.md)
 - [A producer never recovered from a burst](producer-after-burst.md)
 - [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
 - [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
@@ -214,10 +213,8 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A stopped stream kept its slots during an outage](stopped-stream-keeps-slots.md)
 - [A stopped stream that was lost twice stranded a task](stopped-stream-lost-twice.md)
 - [A store whose group directories were deleted started empty](deleted-group-directories.md)
-- [A subscriber was taken for an asynchronous standby](subscriber-taken-for-standby.md)
 - [A successful purge left messages](purge-leaves-messages.md)
 - [A surviving broker ran out of heap](owner-memory-after-takeover.md)
-- [A takeover hid a database's loss from a running broker](takeover-hid-database-loss.md)
 - [A task of 0.3.0 whose key has the form of a step's could not be repaired](task-key-in-step-form.md)
 - [A task was pushed after go_away](push-after-go-away.md)
 - [A throughput collapse that remains](open-throughput-collapses.md)
@@ -237,20 +234,15 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [An SQS message with large attributes never reached its dead-letter queue](dead-letter-exceeds-header-limit.md)
 - [An SQS response that was not completely written counted as a receive](unwritten-response-counts-as-receive.md)
 - [An applied failure or release was answered as stale](applied-outcome-rejected.md)
-- [An archive recovery in standby mode was accepted](archive-recovery-in-standby-mode.md)
 - [An empty token file ended the TypeScript lease thread](typescript-lease-thread-token.md)
 - [An evicted partition overwrote the live one](evicted-partition-changed.md)
 - [An idle owner refused the tail of a valid batch](batch-refused-by-idle-owner.md)
 - [An interrupted backup left its partial file](interrupted-backup-leaves-file.md)
-- [An old copy of the database under another URL was refused only by some brokers (partly open)](old-copy-under-another-url.md)
 - [An operator request with a broken body had no audit record](incomplete-request-without-audit-record.md)
-- [An outdated state file made brokers accept an archive recovery](outdated-state-file.md)
 - [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
 - [Another session's open transaction slowed every commit](postgres-old-snapshot.md)
 - [Arguments of a wrong type in the TypeScript producer](typescript-argument-types.md)
 - [Below the disk reserve, SQS refused repeats and blocked a group](sqs-below-disk-reserve.md)
-- [Brokers resumed after an asynchronous promotion](asynchronous-promotion.md)
-- [Brokers resumed on a database whose loss left no trace in it](undetected-database-loss.md)
 - [Callers without a token exhausted a broker's heap](client-port-memory.md)
 - [Closed pools delayed other pools' catalog look-ups](closed-pools-delay-look-ups.md)
 - [Commands succeeded although their output was lost](unwritable-output-succeeds.md)

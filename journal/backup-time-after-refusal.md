@@ -8,8 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** In a refused database, heartbeats since the server's start do not count. A missing commit is recorded as a loss under any URL, if the database has an earlier commit of the same process.
 
-A process that started after the copy was made has no commit in it; see [old-copy-under-another-url.md](old-copy-under-another-url.md).
+A process that started after the copy was made has no commit in it; see [postgres-loss-detection.md](postgres-loss-detection.md).
 
-**Cost.** A trial run that shares the state directory of the original's brokers gets its copy refused permanently.
+**Cost.** A trial run that shares the state directory of the original's brokers gets its copy refused until `store recover`.
 
-**Test.** In `WitnessTest`: `exportsNoHeartbeatTimeAfterLoss` and `recordsLossOfEarlierCopyUnderAnotherUrl`.
+**Test.** In `WitnessTest`: `recordsLossOfEarlierCopyUnderAnotherUrl`.

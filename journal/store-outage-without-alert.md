@@ -7,6 +7,7 @@ Found by an independent tester (a model).
 **Cause.** The critical alert relied on readiness, which needs only heartbeats. Those wait for no standby and read no row table.
 
 **Fix.** `FenceqStoreUnavailable` fires if writes or reads time out and none of that kind is answered. Stopping the heartbeats was rejected, because every shard would move at each such stall.
+A broker is also not ready while `pg_stat_replication` shows fewer synchronous standbys than its commits need (`DataLossDetectorTest.isNotWritableWithoutSynchronousStandby`).
 
 **What remains.** The cluster's health tests only commits, so it stays `healthy` while only reads fail. No fix was tried, and it has no test.
 

@@ -146,7 +146,7 @@ public final class BrokerCore implements Role {
     }
 
     public boolean isReady() {
-        return membership.isActive();
+        return membership.isActive() && store.isWritable();
     }
 
     public BrokerStatus getStatus() {

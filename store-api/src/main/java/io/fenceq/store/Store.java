@@ -34,6 +34,11 @@ public interface Store extends AutoCloseable {
     /** Returns whether {@code group} last reported a nearly full disk. It still accepts writes. */
     boolean isSpaceLow(int group);
 
+    /** Returns false if the store has reported that it can confirm no write, although it may answer heartbeats. */
+    default boolean isWritable() {
+        return true;
+    }
+
     /** Returns the highest wall-clock time among the reachable nodes of {@code group}, or 0 if none has reported it. */
     default long getWallMillis(int group) {
         return 0;

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves health, status and metrics. Each answer passes through the core thread, and so shows that it is running. */
 public final class Monitoring {
     private static final Problem NOT_READY = Problems.create(
-            ErrorCode.UNAVAILABLE, "the broker is not ready: it is starting, stopping or cut off from the store");
+            ErrorCode.UNAVAILABLE,
+            "the broker is not ready: it is starting, stopping, or unable to write to the store");
     private static final Problem SLOW =
             Problems.create(ErrorCode.UNAVAILABLE, "the broker is slow, and other brokers have taken its shards");
 

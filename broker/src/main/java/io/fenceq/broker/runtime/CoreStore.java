@@ -43,6 +43,11 @@ final class CoreStore implements Store {
     }
 
     @Override
+    public boolean isWritable() {
+        return store.isWritable();
+    }
+
+    @Override
     public long getWallMillis(int group) {
         return store.getWallMillis(group);
     }

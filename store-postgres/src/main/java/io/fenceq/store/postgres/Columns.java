@@ -10,7 +10,7 @@ final class Columns {
     private final List<Class<?>> types;
     private final List<Object[]> rows = new ArrayList<>();
 
-    /** Each type is one of int, long, String and byte[]. */
+    /** Each type is one of int, long, boolean, String and byte[]. */
     Columns(Class<?>... types) {
         this.types = List.of(types);
     }
@@ -34,6 +34,7 @@ final class Columns {
                 arrays.add(values.mapToInt(Integer.class::cast).toArray());
             else if (type == long.class)
                 arrays.add(values.mapToLong(Long.class::cast).toArray());
+            else if (type == boolean.class) arrays.add(values.toArray(Boolean[]::new));
             else if (type == String.class) arrays.add(values.toArray(String[]::new));
             else arrays.add(values.toArray(byte[][]::new));
         }

@@ -46,7 +46,7 @@ final class CommitWriter {
             ), %3$s
             SELECT shard FROM swapped""".formatted(
                     LEASE_COLUMNS,
-                    DataLossDetector.HAS_NO_LOSS,
+                    LossRecord.ALLOWS_WRITE,
                     Witness.RECORD_COMMIT,
                     LatestRowQuery.formatLeaseSubquery("n.shard"));
 

@@ -21,6 +21,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes heartbeats, removes dead members and watches the view. Durations are measured with this client's monotonic
@@ -55,6 +57,8 @@ final class MembershipPoller {
             SET view_version = greatest(view_version + 1, extract(epoch FROM clock_timestamp()) * 1000000)
             FROM removed RETURNING name""";
 
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipPoller.class);
+
     private record StoredHeartbeat(String memberName, long timestampMicros) {}
 
     private record Heartbeat(Member member, Consumer<MembershipView> callback) {}
@@ -63,6 +67,7 @@ final class MembershipPoller {
     private final BlockingQueue<Heartbeat> latestHeartbeat = new ArrayBlockingQueue<>(1);
     private volatile Consumer<MembershipView> listener = view -> {};
     private volatile boolean isClosed;
+    private volatile boolean hasStandbyQuorum = true;
     private volatile @Nullable ClockSample serverClock;
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());
@@ -89,6 +94,11 @@ final class MembershipPoller {
         return sample == null ? 0 : sample.estimateWallMillis();
     }
 
+    /** Returns the last result of {@link Standbys#hasQuorum}. */
+    boolean hasStandbyQuorum() {
+        return hasStandbyQuorum;
+    }
+
     /** No callback runs afterwards. */
     void close() {
         isClosed = true;
@@ -104,7 +114,8 @@ final class MembershipPoller {
         long graceStartNanos = polledAtNanos;
         while (true) {
             refreshServerClock(session);
-            DataLossDetector.updateReplicationState(session);
+            DataLossDetector.checkHasNoLoss(session);
+            refreshStandbys(session);
             Heartbeat heartbeat = null;
             if (canServe.getAsBoolean()) heartbeat = latestHeartbeat.poll(POLL_INTERVAL_MICROS, MICROSECONDS);
             else MICROSECONDS.sleep(POLL_INTERVAL_MICROS);
@@ -125,6 +136,13 @@ final class MembershipPoller {
             else if (isGraceOver && removeSilentMembers(session, polledAtNanos) && refreshView(session))
                 deliverView(listener);
         }
+    }
+
+    private void refreshStandbys(Session session) throws SQLException {
+        boolean hadQuorum = hasStandbyQuorum;
+        hasStandbyQuorum = Standbys.recordState(session);
+        if (hadQuorum && !hasStandbyQuorum) LOG.warn("Commits wait for a synchronous standby that is not connected");
+        if (!hadQuorum && hasStandbyQuorum) LOG.info("Commits no longer wait for a missing standby");
     }
 
     private void refreshServerClock(Session session) throws SQLException {

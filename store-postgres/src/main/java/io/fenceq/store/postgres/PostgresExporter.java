@@ -21,8 +21,9 @@ public final class PostgresExporter implements StoreExporter {
     private static final int MAX_FETCH_ROW_COUNT = 128;
     private static final int MAX_FETCH_BYTES = 8 << 20;
 
-    private static final String READ_START_MICROS =
-            "SELECT (1e6 * extract(epoch FROM pg_postmaster_start_time()))::bigint";
+    /** No migration has changed the leases, commits or rows. */
+    private static final int MIN_SCHEMA_VERSION = 1;
+
     private static final String COUNT_POSSIBLE_LOSSES = """
             SELECT count(*) FROM fenceq.timeline, fenceq.verified_start
             WHERE loss_reason IS NOT NULL OR started_at <> pg_postmaster_start_time()""";
@@ -44,8 +45,8 @@ public final class PostgresExporter implements StoreExporter {
         try (Statement statement = connection.createStatement()) {
             // The consumer writes to a disk within each transaction, which blocks no broker.
             statement.execute("SET idle_in_transaction_session_timeout = '10min'");
-            layout = Schema.checkDatabase(connection);
-            checkIsOnlyPrimary(url, Schema.queryLong(statement, READ_START_MICROS));
+            layout = Schema.checkDatabase(connection, MIN_SCHEMA_VERSION);
+            Session.checkIsOnlyPrimary(url, connection);
             endOfHistoryMillis = readEndOfHistoryMillis(statement);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             connection.setReadOnly(true);
@@ -107,28 +108,14 @@ public final class PostgresExporter implements StoreExporter {
         }
     }
 
-    /** Two hosts can be addresses of one server, which {@code startMicros} identifies. */
-    private static void checkIsOnlyPrimary(DatabaseUrl url, long startMicros) throws SQLException {
-        for (DatabaseUrl hostUrl : url.splitByHost()) {
-            try (Connection other = Session.openConfiguredConnection(hostUrl);
-                    Statement statement = other.createStatement()) {
-                if (Schema.queryLong(statement, READ_START_MICROS) == startMicros) continue;
-            } catch (SQLException standbyOrUnreachable) {
-                continue;
-            }
-            throw Schema.createRefusal(
-                    "two of its servers are primaries; stop the former primary, or list only the current one");
-        }
-    }
-
     private static long readEndOfHistoryMillis(Statement statement) throws SQLException {
-        // Only brokers of 0.4.0 have used this database.
+        // Releases before 0.4.1 stored no commit times.
         if (!Schema.hasTable(statement, "verified_start")) return Long.MAX_VALUE;
         if (Schema.queryLong(statement, COUNT_POSSIBLE_LOSSES) > 0) {
             LOG.warn(
                     "Brokers have refused this database, or have not checked it since the server's start. It may have lost writes that were confirmed after the backup's time.");
         }
-        return ServerStart.readEndOfHistoryMillis(statement);
+        return Schema.queryLong(statement, LossRecord.READ_END_OF_HISTORY_MILLIS);
     }
 
     private void addRow(byte[] key, byte[] value, long expiresAtMillis, ChunkConsumer consumer)

@@ -52,7 +52,7 @@ public final class PostgresStore implements Store {
     private final RequestQueue<ReadOperation, ReadResult> reads;
     private final MembershipPoller membership;
     private final TimeoutInjector timeoutInjector;
-    private final DataLossDetector lossDetector;
+    private final @Nullable WitnessFiles witnessFiles;
     private final List<SessionThread> threads = new ArrayList<>();
     private long lastWriteNanos = System.nanoTime();
 
@@ -69,9 +69,10 @@ public final class PostgresStore implements Store {
             int shardCount,
             WriteTimeouts timeouts,
             @Nullable Path stateDirectory) {
-        return connect(storeThread, url, timeouts, stateDirectory, connection -> {
-            if (!url.acceptsAsynchronousStandbys()) DataLossDetector.checkStandbysAreSynchronous(connection);
+        return connect(storeThread, url, timeouts, connection -> {
+            Standbys.checkConfiguration(connection, url);
             Schema.migrate(connection, shardCount);
+            return createCheckedDatabase(connection, stateDirectory);
         });
     }
 
@@ -81,33 +82,50 @@ public final class PostgresStore implements Store {
         return connect(storeThread, url, shardCount, timeouts, null);
     }
 
-    /** Like {@link #connect}, but refuses the schema of an earlier release, whose brokers may still be running. */
+    /** Like {@link #connect}, but refuses a database that would need a migration, and leaves it unchanged. */
     public static CompletableFuture<Store> connectForRestore(
             ScheduledExecutorService storeThread, DatabaseUrl url, int shardCount) {
+        return connect(storeThread, url, WriteTimeouts.NONE, connection -> {
+            Schema.createIfAbsent(connection, shardCount);
+            return createCheckedDatabase(connection, null);
+        });
+    }
+
+    /** The client writes although brokers refuse the database. It cannot be a member. */
+    static CompletableFuture<Store> connectForRecovery(ScheduledExecutorService storeThread, DatabaseUrl url) {
         return connect(
                 storeThread,
                 url,
                 WriteTimeouts.NONE,
-                null,
-                connection -> Schema.createIfAbsent(connection, shardCount));
+                connection -> new Database(
+                        Schema.checkDatabase(connection),
+                        LossRecord::enableRecoveryWrites,
+                        new Witness(commit -> {}),
+                        null,
+                        /* hasMembership= */ false));
     }
 
-    private interface SchemaInitializer {
-        void initializeSchema(Connection connection) throws SQLException;
+    private record Database(
+            StoreLayout layout,
+            Session.Check sessionCheck,
+            Witness witness,
+            @Nullable WitnessFiles witnessFiles,
+            boolean hasMembership) {}
+
+    private interface DatabaseInitializer {
+        Database initializeDatabase(Connection connection) throws SQLException;
     }
 
     private static CompletableFuture<Store> connect(
             ScheduledExecutorService storeThread,
             DatabaseUrl url,
             WriteTimeouts timeouts,
-            @Nullable Path stateDirectory,
-            SchemaInitializer initializer) {
+            DatabaseInitializer initializer) {
         CompletableFuture<Store> result = new CompletableFuture<>();
         Thread connector = new Thread(
                 () -> {
                     try {
-                        Store store = new PostgresStore(
-                                storeThread, url, waitForDatabase(url, stateDirectory, initializer), timeouts);
+                        Store store = new PostgresStore(storeThread, url, waitForDatabase(url, initializer), timeouts);
                         if (!result.complete(store)) store.close();
                     } catch (IOException | InterruptedException | RuntimeException e) {
                         result.completeExceptionally(e);
@@ -120,19 +138,20 @@ public final class PostgresStore implements Store {
         return result;
     }
 
-    private record Database(StoreLayout layout, DataLossDetector lossDetector) {}
-
-    private static Database waitForDatabase(
-            DatabaseUrl url, @Nullable Path stateDirectory, SchemaInitializer initializer)
+    private static Database waitForDatabase(DatabaseUrl url, DatabaseInitializer initializer)
             throws IOException, InterruptedException {
         String loggedFailure = null;
         Database database = null;
         int untriedHostCount = url.splitByHost().size();
         while (true) {
             try {
-                if (database == null) database = initializeDatabase(url, stateDirectory, initializer);
+                if (database == null) {
+                    try (Connection connection = Session.openConfiguredConnection(url)) {
+                        database = initializer.initializeDatabase(connection);
+                    }
+                }
                 // A refusal of the later sessions would not stop the broker.
-                Session.open(url, database.layout(), database.lossDetector()).close();
+                Session.open(url, database.layout(), database.sessionCheck()).close();
                 return database;
             } catch (SQLException e) {
                 String state = String.valueOf(e.getSQLState());
@@ -147,15 +166,12 @@ public final class PostgresStore implements Store {
         }
     }
 
-    private static Database initializeDatabase(
-            DatabaseUrl url, @Nullable Path stateDirectory, SchemaInitializer initializer) throws SQLException {
-        try (Connection connection = Session.openConfiguredConnection(url)) {
-            initializer.initializeSchema(connection);
-            StoreLayout layout = Schema.checkDatabase(connection);
-            WitnessFiles files =
-                    stateDirectory == null ? null : new WitnessFiles(stateDirectory, layout.clusterId(), url);
-            return new Database(layout, new DataLossDetector(files));
-        }
+    private static Database createCheckedDatabase(Connection connection, @Nullable Path stateDirectory)
+            throws SQLException {
+        StoreLayout layout = Schema.checkDatabase(connection);
+        WitnessFiles files = stateDirectory == null ? null : new WitnessFiles(stateDirectory, layout.clusterId());
+        var detector = new DataLossDetector(files);
+        return new Database(layout, detector, detector.getWitness(), files, /* hasMembership= */ true);
     }
 
     static IOException describeFailure(DatabaseUrl url, SQLException failure) {
@@ -165,20 +181,21 @@ public final class PostgresStore implements Store {
     private PostgresStore(
             ScheduledExecutorService storeThread, DatabaseUrl url, Database database, WriteTimeouts timeouts) {
         layout = database.layout();
-        lossDetector = database.lossDetector();
+        witnessFiles = database.witnessFiles();
+        Session.Check sessionCheck = database.sessionCheck();
         writes = new RequestQueue<>(storeThread, WriteResult.UNKNOWN);
         reads = new RequestQueue<>(storeThread, ReadResult.UNAVAILABLE);
         membership = new MembershipPoller(storeThread);
         timeoutInjector = new TimeoutInjector(timeouts, storeThread);
         if (timeouts.rate() > 0) LOG.warn("Fault injection is on: {}", timeouts);
         CommitTails tails = new CommitTails(layout.getShardCount());
-        CommitWriter writer = new CommitWriter(tails, lossDetector.getWitness());
+        CommitWriter writer = new CommitWriter(tails, database.witness());
         // One writer, so that requests are applied and answered in order.
         threads.add(new SessionThread(
                 "writer",
                 url,
                 layout,
-                lossDetector,
+                sessionCheck,
                 session -> writes.serveRequests(
                         MAX_WRITES_PER_TRANSACTION, operations -> writer.writeOperations(session, operations))));
         for (int i = 0; i < READER_COUNT; i++) {
@@ -186,7 +203,7 @@ public final class PostgresStore implements Store {
                     "reader-" + i,
                     url,
                     layout,
-                    lossDetector,
+                    sessionCheck,
                     session -> reads.serveRequests(1, new RowReader(session, tails)::readOperations)));
         }
         for (int i = 0; i < CHECKPOINTER_COUNT; i++) {
@@ -195,9 +212,10 @@ public final class PostgresStore implements Store {
                     "checkpointer-" + i,
                     url,
                     layout,
-                    lossDetector,
+                    sessionCheck,
                     session -> new Checkpointer(session, tails).runPeriodically(threadIndex, CHECKPOINTER_COUNT)));
         }
+        if (!database.hasMembership()) return;
         List<SessionThread> dataThreads = List.copyOf(threads);
         BooleanSupplier hasAllConnections =
                 () -> dataThreads.stream().allMatch(thread -> thread.wasConnectedWithin(RECONNECT_TIMEOUT_NANOS));
@@ -205,7 +223,7 @@ public final class PostgresStore implements Store {
                 "membership",
                 url,
                 layout,
-                lossDetector,
+                sessionCheck,
                 session -> membership.pollRepeatedly(session, hasAllConnections)));
     }
 
@@ -256,6 +274,11 @@ public final class PostgresStore implements Store {
     }
 
     @Override
+    public boolean isWritable() {
+        return membership.hasStandbyQuorum();
+    }
+
+    @Override
     public long getWallMillis(int group) {
         return membership.getServerWallMillis();
     }
@@ -279,6 +302,6 @@ public final class PostgresStore implements Store {
         reads.close();
         membership.close();
         threads.forEach(SessionThread::close);
-        lossDetector.close();
+        if (witnessFiles != null) witnessFiles.close();
     }
 }

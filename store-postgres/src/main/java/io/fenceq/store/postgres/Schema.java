@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Creates, migrates and checks the schema {@code fenceq}. */
 final class Schema {
     /** The number of the last migration-N.sql. */
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     /** The SQLSTATE of a database that fenceq refuses to use. fenceq.check_durability raises it too. */
     private static final String REFUSED_STATE = "FQ001";
@@ -60,10 +60,7 @@ final class Schema {
                 statement.execute("INSERT INTO fenceq.migrations VALUES (" + version + ")");
             }
             if (storedVersion == 0) createCluster(statement, shardCount);
-            if (!hasTable(statement, "timeline")) DataLossDetector.createTable(statement);
-            if (!hasTable(statement, "witnesses")) Witness.createTable(statement);
-            if (!hasTable(statement, "verified_start")) ServerStart.createTable(statement);
-            if (!hasTable(statement, "outages")) Outages.createTable(statement);
+            if (storedVersion < VERSION) ServerStart.initializeIdentity(statement);
         }
         connection.commit();
         connection.setAutoCommit(true);
@@ -75,7 +72,7 @@ final class Schema {
             long version = readVersion(statement);
             if (version == 0) {
                 migrate(connection, shardCount);
-            } else if (version < VERSION || !hasTable(statement, "verified_start")) {
+            } else if (version < VERSION) {
                 throw createRefusal("the store is not empty: it holds a cluster of an earlier release");
             } else {
                 try (PreparedStatement update = connection.prepareStatement(ADD_SHARDS_TO_UNUSED_CLUSTER)) {
@@ -88,12 +85,20 @@ final class Schema {
 
     /** Returns the cluster's layout, or throws if this version of fenceq cannot use the database safely. */
     static StoreLayout checkDatabase(Connection connection) throws SQLException {
+        return checkDatabase(connection, VERSION);
+    }
+
+    /** Also accepts the schemas since {@code minVersion}. */
+    static StoreLayout checkDatabase(Connection connection, int minVersion) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             long version = readVersion(statement);
             if (version == 0) throw createRefusal("the database holds no cluster");
-            if (version != VERSION) {
+            if (version < minVersion || version > VERSION) {
                 throw createRefusal("the schema has version " + version + ", but this version of fenceq supports only "
-                        + VERSION + (version > VERSION ? "; upgrade fenceq" : "; use the release of its brokers"));
+                        + VERSION
+                        + (version > VERSION
+                                ? "; upgrade fenceq"
+                                : "; a broker of this release migrates it at its start"));
             }
             // The server's default is overridden rather than refused, because it is a setting of each session.
             statement.execute("SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit')"

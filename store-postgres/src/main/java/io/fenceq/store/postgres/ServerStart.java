@@ -1,6 +1,7 @@
 package io.fenceq.store.postgres;
 
 import io.fenceq.store.LeaseRecord;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -10,12 +11,38 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restarted or promoted server that no client may use yet. The one row of {@code fenceq.verified_start} names the last
- * start that they could use. All calls for one instance belong in one transaction.
+ * A restarted, promoted or copied server that no client may use yet, and the evidence that it has every confirmed commit.
+ * {@code fenceq.verified_start} and {@code fenceq.timeline} describe the last server that clients could use. All calls for
+ * one instance belong in one transaction.
  *
- * @param missingWitnessCount the clients that were writing when the database's history ended, and whose last commit nobody has looked for since {@code startedAt}
+ * @param witnessCount the clients that were writing when the database's history ended
+ * @param verifiedCount those of them whose last known commit has been found since {@code startedAt}
+ * @param exactlyVerifiedCount those of them for which that commit was {@link Witness.Commit#isExact exact}
+ * @param isOwnWitnessListed whether the calling process is one of them
+ * @param standbyCount the standbys that brokers had recorded when the history ended
+ * @param hasAsynchronousStandby true unless brokers had recorded that every commit waited for each of them
  */
-record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
+record ServerStart(
+        OffsetDateTime startedAt,
+        Change change,
+        int witnessCount,
+        int verifiedCount,
+        int exactlyVerifiedCount,
+        boolean isOwnWitnessListed,
+        int standbyCount,
+        boolean hasAsynchronousStandby) {
+    /** How the server's identity differs from the recorded one. */
+    enum Change {
+        /** The same identity. An earlier copy of the server's files has it too. */
+        RESTART,
+        /** Another timeline, after a promotion or an archive recovery. */
+        PROMOTION,
+        /** Another system ID with the same tables, as after pg_upgrade. */
+        UPGRADE,
+        /** Other tables or another database, as after a dump. A witness's row proves nothing about the other tables. */
+        COPY
+    }
+
     /** A client was writing if its last commit is this close to the database's last. */
     static final Duration LIVENESS_WINDOW = Duration.ofSeconds(5);
 
@@ -23,34 +50,54 @@ record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
     static final String LAST_COMMIT_TIME =
             "coalesce((SELECT max(committed_at) FROM fenceq.witnesses), (SELECT verified_at FROM fenceq.verified_start))";
 
-    private static final String READ_VERIFICATION_MICROS =
-            "SELECT (1e6 * extract(epoch FROM verified_at))::bigint FROM fenceq.verified_start";
+    /**
+     * Reads the timeline from the control file, because some hosted servers refuse the WAL functions. Until the first
+     * checkpoint after a promotion, only min_recovery_end_timeline has the new timeline.
+     */
+    private static final String CURRENT_IDENTITY = """
+            SELECT system_identifier AS system_id,
+              lpad(upper(to_hex(greatest(c.timeline_id, r.min_recovery_end_timeline))), 8, '0') AS timeline_id,
+              (SELECT oid FROM pg_database WHERE datname = current_database()) AS database_oid,
+              ARRAY['fenceq.cluster'::regclass::oid, 'fenceq.leases'::regclass::oid] AS table_oids
+            FROM pg_control_system(), pg_control_checkpoint() c, pg_control_recovery() r""";
 
-    /** Brokers of 0.4.0 record only the times of their heartbeats, and continue them after a loss. */
-    private static final String READ_END_OF_HISTORY = """
-            SELECT floor(1000 * extract(epoch FROM coalesce(lost_after,
-              greatest(%s, (SELECT max(sent_at) FROM fenceq.members, to_timestamp(heartbeat_at_micros / 1e6) sent_at
-                WHERE sent_at < pg_postmaster_start_time() OR %s)))))
-            FROM fenceq.verified_start""".formatted(LAST_COMMIT_TIME, DataLossDetector.HAS_NO_LOSS);
+    /** The name of a {@link Change}, or null if the server's start is verified. */
+    static final String CHANGE = """
+            (SELECT CASE
+              WHEN t.table_oids <> c.table_oids OR (t.system_id = c.system_id AND t.database_oid <> c.database_oid) THEN 'COPY'
+              WHEN t.system_id <> c.system_id THEN 'UPGRADE'
+              WHEN t.timeline_id <> c.timeline_id THEN 'PROMOTION'
+              WHEN v.started_at <> pg_postmaster_start_time() THEN 'RESTART'
+            END FROM fenceq.timeline t, fenceq.verified_start v, (%s) c)""".formatted(CURRENT_IDENTITY);
 
-    /** Commits locally, because a promoted server may have no standby yet. */
-    private static final String LOCK_IF_UNVERIFIED = """
-            SELECT pg_postmaster_start_time(), set_config('synchronous_commit', 'local', true)
-            FROM fenceq.verified_start WHERE started_at <> pg_postmaster_start_time() FOR UPDATE""";
+    /** Commits locally, because a promoted server may have no standby yet. Any later synchronous commit replicates this one too. */
+    private static final String LOCK_VERIFICATION =
+            "SELECT set_config('synchronous_commit', 'local', true) FROM fenceq.verified_start FOR UPDATE";
 
     /**
-     * The file of a killed client can lack 2 stored commits: one that it was saving, and one in progress. A file that lacks
-     * more is outdated, and does not show that client's last commit.
+     * The database can have 2 commits that a killed client has not saved: one that it was saving, and one in progress. A
+     * file that lacks more is outdated, and does not show that client's last commit.
      */
     private static final String RECORD_WITNESSES = """
-            UPDATE fenceq.witnesses w SET verified_start = pg_postmaster_start_time()
-            FROM unnest(?::bigint[], ?::bigint[]) c(id, commit_number)
+            UPDATE fenceq.witnesses w SET verified_start = pg_postmaster_start_time(),
+              is_verified_exactly = c.is_exact OR (w.is_verified_exactly AND w.verified_start = pg_postmaster_start_time())
+            FROM unnest(?::bigint[], ?::bigint[], ?::boolean[]) c(id, commit_number, is_exact)
             WHERE w.id = c.id AND (w.commit_number <= c.commit_number + 2 OR c.id = ?) RETURNING w.id""";
 
-    private static final String COUNT_WITNESSES = """
-            SELECT count(*) FILTER (WHERE verified_start IS DISTINCT FROM pg_postmaster_start_time())
-            FROM fenceq.witnesses
-            WHERE committed_at > (SELECT max(committed_at) FROM fenceq.witnesses) - interval '%s s'""".formatted(LIVENESS_WINDOW.toSeconds());
+    private static final String READ_EVIDENCE = """
+            SELECT pg_postmaster_start_time() AS started_at, %s AS change, w.*, t.standby_count,
+              (t.standby_count = t.synchronous_standby_count) IS NOT TRUE AS has_asynchronous_standby
+            FROM fenceq.timeline t, (
+              SELECT count(*) AS witness_count, count(*) FILTER (WHERE id = ?) > 0 AS is_own_witness_listed,
+                count(*) FILTER (WHERE verified_start = pg_postmaster_start_time()) AS verified_count,
+                count(*) FILTER (WHERE verified_start = pg_postmaster_start_time() AND is_verified_exactly) AS exact_count
+              FROM fenceq.witnesses
+              WHERE committed_at > (SELECT max(committed_at) FROM fenceq.witnesses) - interval '%s s') w""".formatted(CHANGE, LIVENESS_WINDOW.toSeconds());
+
+    /** Whether this server was running at its last commit, received that by streaming, and replayed to no recovery target. */
+    private static final String READ_HAS_STREAMED = """
+            SELECT pg_postmaster_start_time() < %s AND pg_last_wal_receive_lsn() >= pg_last_wal_replay_lsn()
+              AND NOT EXISTS (SELECT FROM pg_settings WHERE name ~ '^recovery_target(|_lsn|_name|_time|_xid)$' AND setting <> '')""".formatted(LAST_COMMIT_TIME);
 
     /**
      * Lost commits followed the last stored one, and used less than one epoch per millisecond, as does this statement. A shard
@@ -66,54 +113,95 @@ record ServerStart(OffsetDateTime startedAt, int missingWitnessCount) {
             FROM raised RETURNING shard""".formatted(LAST_COMMIT_TIME);
 
     private static final String RECORD_VERIFICATION = """
-            WITH cleared AS (UPDATE fenceq.witnesses SET committed_at = NULL WHERE committed_at IS NOT NULL), %s
-            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = ended_at FROM outage
-            RETURNING started_at""".formatted(Outages.RECORD_OUTAGE);
+            WITH cleared AS (
+              UPDATE fenceq.witnesses SET committed_at = NULL WHERE committed_at IS NOT NULL
+            ), identified AS (
+              UPDATE fenceq.timeline SET (system_id, timeline_id, database_oid, table_oids) = (%s)
+            ), inserted AS (
+              INSERT INTO fenceq.server_starts SELECT clock_timestamp(), coalesce(lost_after, %s) FROM fenceq.verified_start
+              RETURNING verified_at
+            )
+            UPDATE fenceq.verified_start SET started_at = pg_postmaster_start_time(), verified_at = i.verified_at, lost_after = NULL
+            FROM inserted i RETURNING started_at""".formatted(CURRENT_IDENTITY, LAST_COMMIT_TIME);
 
-    /** No migration, for the reason given at {@link DataLossDetector#createTable}. */
-    static void createTable(Statement statement) throws SQLException {
-        statement.execute("CREATE TABLE fenceq.verified_start AS"
-                + " SELECT pg_postmaster_start_time() AS started_at, clock_timestamp() AS verified_at,"
-                + " NULL::timestamptz AS lost_after");
-        statement.execute("ALTER TABLE fenceq.verified_start REPLICA IDENTITY FULL");
+    /** Records the server's identity, unless the database has a record. */
+    static void initializeIdentity(Statement statement) throws SQLException {
+        statement.execute("INSERT INTO fenceq.timeline (system_id, timeline_id, database_oid, table_oids) "
+                + CURRENT_IDENTITY + " WHERE NOT EXISTS (SELECT FROM fenceq.timeline)");
+    }
+
+    /** Excludes other verifications and recoveries until the end of the transaction, which then waits for no standby. */
+    static void lockVerification(Session session) throws SQLException {
+        session.executeQuery(LOCK_VERIFICATION, row -> {});
     }
 
     /** Records that the database has {@code commits}. Returns null if the server's start is already verified. */
     static @Nullable ServerStart recordWitnesses(Session session, List<Witness.Commit> commits, long ownWitnessId)
             throws SQLException {
-        List<OffsetDateTime> startTimes = new ArrayList<>();
-        session.executeQuery(LOCK_IF_UNVERIFIED, row -> startTimes.add(row.getObject(1, OffsetDateTime.class)));
-        if (startTimes.isEmpty()) return null;
-        session.executeQuery(
-                RECORD_WITNESSES,
-                row -> {},
-                commits.stream().mapToLong(Witness.Commit::witnessId).toArray(),
-                commits.stream().mapToLong(Witness.Commit::number).toArray(),
-                ownWitnessId);
-        List<ServerStart> starts = new ArrayList<>();
-        session.executeQuery(COUNT_WITNESSES, row -> starts.add(new ServerStart(startTimes.get(0), row.getInt(1))));
-        return starts.get(0);
-    }
-
-    /** Returns when the last start was verified, by the server's clock. That identifies it in all later copies too. */
-    static long readVerificationMicros(Session session) throws SQLException {
-        long[] micros = {0};
-        session.executeQuery(READ_VERIFICATION_MICROS, row -> micros[0] = row.getLong(1));
-        return micros[0];
-    }
-
-    /** Returns the Unix time, by the server's clock, up to which the database has all confirmed commits. */
-    static long readEndOfHistoryMillis(Statement statement) throws SQLException {
-        return Schema.queryLong(statement, READ_END_OF_HISTORY);
-    }
-
-    /** Ends every tenure, and moves all further task IDs above those that lost commits can have used. */
-    void raiseEpochs(Session session) throws SQLException {
-        session.executeQuery(RAISE_EPOCHS, row -> {}, LeaseRecord.deriveEpochFromClock(System.currentTimeMillis()));
+        if (session.queryRow("SELECT " + CHANGE + " IS NULL", row -> row.getBoolean(1))) return null;
+        var columns = new Columns(long.class, long.class, boolean.class);
+        for (Witness.Commit commit : commits) columns.addRow(commit.witnessId(), commit.number(), commit.isExact());
+        List<Object> parameters = new ArrayList<>(List.of(Columns.toParameters(columns)));
+        parameters.add(ownWitnessId);
+        session.executeQuery(RECORD_WITNESSES, row -> {}, parameters.toArray());
+        return session.queryRow(READ_EVIDENCE, ServerStart::readEvidence, ownWitnessId);
     }
 
     /** Lets all clients use the server. */
-    void recordVerification(Session session) throws SQLException {
+    static void recordVerification(Session session) throws SQLException {
         session.executeQuery(RECORD_VERIFICATION, row -> {});
+    }
+
+    /** Ends every tenure, and moves all further task IDs above those that lost commits can have used. */
+    static void raiseEpochs(Session session) throws SQLException {
+        session.executeQuery(RAISE_EPOCHS, row -> {}, LeaseRecord.deriveEpochFromClock(System.currentTimeMillis()));
+    }
+
+    private static ServerStart readEvidence(ResultSet row) throws SQLException {
+        return new ServerStart(
+                row.getObject("started_at", OffsetDateTime.class),
+                Change.valueOf(row.getString("change")),
+                row.getInt("witness_count"),
+                row.getInt("verified_count"),
+                row.getInt("exact_count"),
+                row.getBoolean("is_own_witness_listed"),
+                row.getInt("standby_count"),
+                row.getBoolean("has_asynchronous_standby"));
+    }
+
+    /** An asynchronous standby can lack just the last commit, which only an exact witness reveals. */
+    int countMissingWitnesses() {
+        return witnessCount
+                - (change != Change.RESTART && hasAsynchronousStandby ? exactlyVerifiedCount : verifiedCount);
+    }
+
+    /** The first kind of evidence. */
+    boolean isConfirmedByAllWitnesses() {
+        return witnessCount > 0 && countMissingWitnesses() == 0;
+    }
+
+    /**
+     * The second kind of evidence: this is the same server, or every server that it can be had each commit. The record of the
+     * standbys is also in every backup and in a standby that stopped long ago. It therefore counts only if the calling
+     * process or the server itself was running when the history ended.
+     */
+    boolean isConfirmedByIdentity(Session session) throws SQLException {
+        return switch (change) {
+            case RESTART -> true;
+            case UPGRADE -> !hasAsynchronousStandby;
+            case PROMOTION ->
+                hasOnlySynchronousStandbys()
+                        && (isOwnWitnessListed || session.queryRow(READ_HAS_STREAMED, row -> row.getBoolean(1)));
+            case COPY -> false;
+        };
+    }
+
+    /** Returns whether a client of which the database has no row can have confirmed a lost commit. */
+    boolean mayLackUnlistedWitness() {
+        return !isOwnWitnessListed || !(change == Change.RESTART || hasOnlySynchronousStandbys());
+    }
+
+    private boolean hasOnlySynchronousStandbys() {
+        return standbyCount > 0 && !hasAsynchronousStandby;
     }
 }

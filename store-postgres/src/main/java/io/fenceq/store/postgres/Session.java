@@ -1,5 +1,7 @@
 package io.fenceq.store.postgres;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.fenceq.store.StoreLayout;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -7,6 +9,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLWarning;
 
@@ -43,6 +47,15 @@ final class Session implements AutoCloseable {
         void handleRow(ResultSet row) throws SQLException;
     }
 
+    interface RowMapper<T> {
+        T mapRow(ResultSet row) throws SQLException;
+    }
+
+    interface Check {
+        /** Throws if {@code session} must not be used. */
+        void checkNewSession(Session session) throws SQLException;
+    }
+
     interface Action {
         void run() throws SQLException;
     }
@@ -58,7 +71,7 @@ final class Session implements AutoCloseable {
     }
 
     /** Connects, and refuses a database that is unsafe or does not hold the cluster of {@code layout}. */
-    static Session open(DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector) throws SQLException {
+    static Session open(DatabaseUrl url, StoreLayout layout, Check check) throws SQLException {
         return new Session(url.openConnection(connection -> {
             configureConnection(connection);
             if (!Schema.checkDatabase(connection).equals(layout)) {
@@ -66,8 +79,37 @@ final class Session implements AutoCloseable {
             }
             Session session = new Session(connection);
             session.executeQuery(TERMINATE_STALLED_SESSIONS, row -> {});
-            lossDetector.checkNewSession(session);
+            check.checkNewSession(session);
         }));
+    }
+
+    /** Connects without looking for lost commits, and refuses a URL with two primaries. */
+    static Session openAtOnlyPrimary(DatabaseUrl url) throws SQLException {
+        return new Session(url.openConnection(connection -> {
+            configureConnection(connection);
+            Schema.checkDatabase(connection);
+            checkIsOnlyPrimary(url, connection);
+        }));
+    }
+
+    /** Two hosts of {@code url} can be addresses of one server, which its start time identifies. */
+    static void checkIsOnlyPrimary(DatabaseUrl url, Connection primary) throws SQLException {
+        long startMicros = readStartMicros(primary);
+        for (DatabaseUrl hostUrl : url.splitByHost()) {
+            try (Connection other = openConfiguredConnection(hostUrl)) {
+                if (readStartMicros(other) == startMicros) continue;
+            } catch (SQLException standbyOrUnreachable) {
+                continue;
+            }
+            throw Schema.createRefusal(
+                    "two of its servers are primaries; stop the former primary, or list only the current one");
+        }
+    }
+
+    private static long readStartMicros(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return Schema.queryLong(statement, "SELECT (1e6 * extract(epoch FROM pg_postmaster_start_time()))::bigint");
+        }
     }
 
     /** Every connection starts here, so that none depends on the server's defaults. */
@@ -93,6 +135,14 @@ final class Session implements AutoCloseable {
                 while (rows.next()) handler.handleRow(rows);
             }
         }
+    }
+
+    /** Like {@link #executeQuery}, for a statement that returns exactly one row. */
+    <T> T queryRow(String sql, RowMapper<T> mapper, Object... parameters) throws SQLException {
+        List<T> values = new ArrayList<>();
+        executeQuery(sql, row -> values.add(mapper.mapRow(row)), parameters);
+        checkState(values.size() == 1, "expected one row, got %s: %s", values.size(), sql);
+        return values.get(0);
     }
 
     /** After an exception, the caller must close this session, which rolls the transaction back. */

@@ -23,8 +23,8 @@ final class SessionThread implements AutoCloseable {
     private volatile @Nullable Session session;
     private @Nullable String loggedFailure;
 
-    SessionThread(String name, DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector, Job job) {
-        thread = new Thread(() -> runUntilClosed(url, layout, lossDetector, job), "fenceq-postgres-" + name);
+    SessionThread(String name, DatabaseUrl url, StoreLayout layout, Session.Check check, Job job) {
+        thread = new Thread(() -> runUntilClosed(url, layout, check, job), "fenceq-postgres-" + name);
         thread.setDaemon(true);
         thread.start();
     }
@@ -34,10 +34,10 @@ final class SessionThread implements AutoCloseable {
         return session != null || (hasConnected && System.nanoTime() - disconnectedAtNanos < durationNanos);
     }
 
-    private void runUntilClosed(DatabaseUrl url, StoreLayout layout, DataLossDetector lossDetector, Job job) {
+    private void runUntilClosed(DatabaseUrl url, StoreLayout layout, Session.Check check, Job job) {
         try {
             while (true) {
-                try (Session opened = Session.open(url, layout, lossDetector)) {
+                try (Session opened = Session.open(url, layout, check)) {
                     session = opened;
                     if (Thread.interrupted()) return;
                     if (loggedFailure != null) LOG.info("Reconnected to {}", url);

@@ -2,7 +2,6 @@ package io.fenceq.store.postgres;
 
 import java.security.SecureRandom;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,20 +30,24 @@ final class Witness {
             SELECT ordinality FROM unnest(?::bigint[], ?::bigint[]) WITH ORDINALITY c(id, commit_number)
             WHERE commit_number > coalesce((SELECT commit_number FROM fenceq.witnesses WHERE id = c.id), 0)""";
 
-    private static final String READ_COMMITS_WITHOUT_ROW = """
-            SELECT ordinality FROM unnest(?::bigint[], ?::bigint[]) WITH ORDINALITY c(id, commit_number)
-            WHERE NOT EXISTS (SELECT FROM fenceq.witnesses WHERE id = c.id)""";
+    /**
+     * The period in which a server confirmed a commit. Both times are by the server's clock.
+     *
+     * @param recoveryMicros identifies the database's last {@link PostgresRecovery}, or is 0
+     * @param verificationMicros identifies its last verified {@link ServerStart}, in all later copies too
+     */
+    record Run(long recoveryMicros, long verificationMicros) {}
 
     /**
      * @param number 0 for a client without a commit
-     * @param verificationMicros {@link ServerStart#readVerificationMicros} of the server that confirmed the commit
+     * @param isExact whether the client is known to have confirmed no later commit
      */
-    record Commit(long witnessId, long number, long verificationMicros) {}
+    record Commit(long witnessId, long number, Run run, boolean isExact) {}
 
     private final long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     private final Consumer<Commit> commitListener;
-    private volatile Commit lastCommit = new Commit(id, 0, 0);
-    private volatile long verificationMicros;
+    private volatile Run run = new Run(0, 0);
+    private volatile Commit lastCommit = new Commit(id, 0, run, true);
     // The writer's thread only.
     private Commit sentCommit = lastCommit;
 
@@ -52,49 +55,28 @@ final class Witness {
         this.commitListener = commitListener;
     }
 
-    /**
-     * No migration, for the reason given at {@link DataLossDetector#createTable}. Rows are never deleted, because an absent
-     * row is evidence of a loss. committed_at is null unless the commit followed the last verified {@link ServerStart}.
-     */
-    static void createTable(Statement statement) throws SQLException {
-        statement.execute("""
-                CREATE TABLE fenceq.witnesses
-                  (id bigint PRIMARY KEY, commit_number bigint NOT NULL, committed_at timestamptz, verified_start timestamptz)
-                WITH (fillfactor = 20, vacuum_truncate = false)""");
-    }
-
     /** Returns those of {@code commits} that the database lacks. They must have been confirmed before this call. */
     static List<Commit> findMissingCommits(Session session, List<Commit> commits) throws SQLException {
-        return queryMissingCommits(session, READ_MISSING_COMMITS, commits);
-    }
-
-    /** Returns those of {@code commits} of whose witness the database has no commit at all. */
-    static List<Commit> findCommitsWithoutRow(Session session, List<Commit> commits) throws SQLException {
-        return queryMissingCommits(session, READ_COMMITS_WITHOUT_ROW, commits);
-    }
-
-    private static List<Commit> queryMissingCommits(Session session, String query, List<Commit> commits)
-            throws SQLException {
         List<Commit> missingCommits = new ArrayList<>();
         session.executeQuery(
-                query,
+                READ_MISSING_COMMITS,
                 row -> missingCommits.add(commits.get(row.getInt(1) - 1)),
                 Columns.toParameters(toColumns(commits)));
         return missingCommits;
     }
 
     /** Call for each new session. Thread safe. */
-    void setVerificationMicros(long micros) {
-        verificationMicros = micros;
+    void setRun(Run currentRun) {
+        run = currentRun;
     }
 
     /** Returns the parameters of the next {@link #RECORD_COMMIT}. */
     Columns startCommit() {
-        sentCommit = new Commit(id, sentCommit.number() + 1, verificationMicros);
+        sentCommit = new Commit(id, sentCommit.number() + 1, run, true);
         return toColumns(List.of(sentCommit));
     }
 
-    /** The last started commit has succeeded, also on the synchronous standbys. */
+    /** The last started commit has succeeded, also on the synchronous standbys. Call before its results are delivered. */
     void confirmCommit() {
         lastCommit = sentCommit;
         commitListener.accept(getLastCommit());

@@ -17,11 +17,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,12 +32,18 @@ import org.slf4j.LoggerFactory;
  * Keeps the last commit of each {@link Witness} of one cluster on the broker's machine, where it outlasts both the process
  * and a rollback of the database. A missing, outdated or damaged file only weakens the detection of a loss. Thread safe.
  *
- * <p>A file has the format version, a hash of the URL's hosts and database, the witness ID, the commit number,
- * the time of its server's verification and a CRC-32C.
+ * <p>A commit is written before it is confirmed, and synced once per second. A file is therefore exact until the machine's
+ * next boot, or permanently once its client has closed it.
+ *
+ * <p>A file has the format version, the witness ID, the commit number, the two times of its {@link Witness.Run}, a hash of the
+ * boot ID or {@link #CLOSED}, and a CRC-32C. Version 1 has the version, 4 unused bytes, the ID, the number, the verification time
+ * and the CRC.
  */
 final class WitnessFiles implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
-    private static final int FILE_BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
+    private static final int FORMAT_VERSION = 2;
+    private static final int FILE_BYTES = 2 * Integer.BYTES + 5 * Long.BYTES;
+    private static final long CLOSED = 0;
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     /** Exceeds {@link ServerStart#LIVENESS_WINDOW}, so no server start waits for the witness of a deleted file. */
@@ -43,9 +52,9 @@ final class WitnessFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFiles.class);
 
     private final Path directory;
-    private final int locationHash;
-    /** Writes only the latest commit, and on its own thread, so that a slow disk delays no commit. */
-    private final ExecutorService writerThread = new ThreadPoolExecutor(
+    private final long bootHash;
+    /** A slow fsync delays no commit. */
+    private final ExecutorService syncThread = new ThreadPoolExecutor(
             1,
             1,
             0,
@@ -57,31 +66,32 @@ final class WitnessFiles implements AutoCloseable {
                     .build(),
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
-    // writerThread only.
+    private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
+    // Guarded by this.
+    private Witness.@Nullable Commit savedCommit;
     private long nextSyncNanos = System.nanoTime();
+    // syncThread only.
     private boolean hasDeletedOldFiles;
-    private boolean hasLoggedFailure;
 
-    WitnessFiles(Path stateDirectory, long clusterId, DatabaseUrl url) {
+    WitnessFiles(Path stateDirectory, long clusterId) {
+        this(stateDirectory, clusterId, readBootId());
+    }
+
+    WitnessFiles(Path stateDirectory, long clusterId, String bootId) {
         directory = stateDirectory.resolve("postgres-" + clusterId);
-        locationHash = Hashing.crc32c().hashString(url.toString(), UTF_8).asInt();
+        bootHash = Hashing.sha256().hashString(bootId, UTF_8).asLong();
     }
 
     Path getFile(Witness.Commit commit) {
         return directory.resolve(Long.toString(commit.witnessId()));
     }
 
-    /** Returns the commits of the clients whose hosts and database are this client's if {@code hasSameLocation}, or else the others. */
-    List<Witness.Commit> readCommits(boolean hasSameLocation) throws SQLException {
+    List<Witness.Commit> readCommits() throws SQLException {
         List<Witness.Commit> commits = new ArrayList<>();
         try {
             for (Path file : listFiles()) {
                 ByteBuffer content = readVerifiedContent(file);
-                if (!content.hasRemaining()) continue;
-                int version = content.getInt();
-                if (version != FORMAT_VERSION) throw new IOException(file + " has the unknown version " + version);
-                if ((content.getInt() == locationHash) == hasSameLocation)
-                    commits.add(new Witness.Commit(content.getLong(), content.getLong(), content.getLong()));
+                if (content.hasRemaining()) commits.add(decodeCommit(file, content));
             }
         } catch (IOException e) {
             throw Schema.createRefusal("cannot read the state directory: " + e);
@@ -89,48 +99,91 @@ final class WitnessFiles implements AutoCloseable {
         return commits;
     }
 
-    void saveCommit(Witness.Commit commit) {
-        writerThread.execute(() -> {
-            try {
-                writeFile(commit);
-            } catch (IOException e) {
-                if (!hasLoggedFailure) {
-                    LOG.warn(
-                            "Cannot write to --state-dir, so after a restart this broker may not detect that the database has lost commits: {}",
-                            e.toString());
-                }
-                hasLoggedFailure = true;
-            }
-        });
+    /** Has no effect after {@link #close}, when the client confirms no further commit. */
+    synchronized void saveCommit(Witness.Commit commit) {
+        if (syncThread.isShutdown()) return;
+        savedCommit = commit;
+        writeFile(commit, bootHash, /* isSyncDue= */ System.nanoTime() - nextSyncNanos >= 0);
     }
 
     @Override
     public void close() {
-        writerThread.shutdown();
-        if (!Uninterruptibles.awaitTerminationUninterruptibly(writerThread, CLOSE_TIMEOUT))
+        synchronized (this) {
+            if (syncThread.isShutdown()) return;
+            if (savedCommit != null) writeFile(savedCommit, CLOSED, /* isSyncDue= */ true);
+            syncThread.shutdown();
+        }
+        if (!Uninterruptibles.awaitTerminationUninterruptibly(syncThread, CLOSE_TIMEOUT))
             LOG.warn("The last write to {} has not finished", directory);
     }
 
-    private void writeFile(Witness.Commit commit) throws IOException {
+    /** Without a boot ID, only a closed file is exact. */
+    private static String readBootId() {
+        try {
+            return Files.readString(BOOT_ID_FILE);
+        } catch (IOException notLinux) {
+            return UUID.randomUUID().toString();
+        }
+    }
+
+    private Witness.Commit decodeCommit(Path file, ByteBuffer content) throws IOException {
+        int version = content.getInt();
+        if (version == 1) {
+            content.getInt();
+            return new Witness.Commit(
+                    content.getLong(), content.getLong(), new Witness.Run(0, content.getLong()), /* isExact= */ false);
+        }
+        if (version != FORMAT_VERSION) throw new IOException(file + " has the unknown version " + version);
+        long witnessId = content.getLong();
+        long number = content.getLong();
+        var run = new Witness.Run(content.getLong(), content.getLong());
+        long writerBootHash = content.getLong();
+        return new Witness.Commit(witnessId, number, run, writerBootHash == CLOSED || writerBootHash == bootHash);
+    }
+
+    private void writeFile(Witness.Commit commit, long writerBootHash, boolean isSyncDue) {
         ByteBuffer content = ByteBuffer.allocate(FILE_BYTES)
                 .putInt(FORMAT_VERSION)
-                .putInt(locationHash)
                 .putLong(commit.witnessId())
                 .putLong(commit.number())
-                .putLong(commit.verificationMicros());
+                .putLong(commit.run().recoveryMicros())
+                .putLong(commit.run().verificationMicros())
+                .putLong(writerBootHash);
         content.putInt(computeChecksum(content.array()));
-        boolean isSyncDue = System.nanoTime() - nextSyncNanos >= 0;
-        if (isSyncDue) Files.createDirectories(directory);
-        Files.write(getFile(commit), content.array(), CREATE, WRITE);
-        if (!isSyncDue) return;
-        for (Path path : List.of(getFile(commit), directory)) {
-            try (FileChannel channel = FileChannel.open(path)) {
-                channel.force(false);
+        Path file = getFile(commit);
+        try {
+            if (isSyncDue) {
+                nextSyncNanos = System.nanoTime() + SYNC_INTERVAL.toNanos();
+                Files.createDirectories(directory);
             }
+            Files.write(file, content.array(), CREATE, WRITE);
+            if (isSyncDue) syncThread.execute(() -> syncFile(file));
+        } catch (IOException e) {
+            // The earlier content would pass for exact.
+            var unused = file.toFile().delete();
+            logFailure(e);
         }
-        nextSyncNanos = System.nanoTime() + SYNC_INTERVAL.toNanos();
-        if (!hasDeletedOldFiles) deleteOldFiles();
-        hasDeletedOldFiles = true;
+    }
+
+    private void syncFile(Path file) {
+        try {
+            for (Path path : List.of(file, directory)) {
+                try (FileChannel channel = FileChannel.open(path)) {
+                    channel.force(false);
+                }
+            }
+            if (!hasDeletedOldFiles) deleteOldFiles();
+            hasDeletedOldFiles = true;
+        } catch (IOException e) {
+            logFailure(e);
+        }
+    }
+
+    private void logFailure(IOException failure) {
+        if (hasLoggedFailure.getAndSet(true)) return;
+        LOG.warn(
+                "Cannot write to --state-dir, so after a restart this broker may not detect that the database has lost commits: {}",
+                failure.toString());
     }
 
     /** This client has found their commits in the database, so a database that has its own commit has those too. */
@@ -152,7 +205,7 @@ final class WitnessFiles implements AutoCloseable {
     private static ByteBuffer readVerifiedContent(Path file) throws IOException {
         try {
             ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-            boolean isValid = content.limit() >= FILE_BYTES
+            boolean isValid = content.limit() >= 2 * Integer.BYTES
                     && content.getInt(content.limit() - Integer.BYTES) == computeChecksum(content.array());
             return isValid ? content : content.limit(0);
         } catch (NoSuchFileException e) {

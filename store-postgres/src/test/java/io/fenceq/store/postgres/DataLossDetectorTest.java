@@ -4,13 +4,14 @@ import static io.fenceq.store.postgres.PostgresStoreTest.ACQUIRE;
 import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.testing.BlockingStore;
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promotions, recoveries and copies of a database. */
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class DataLossDetectorTest {
     private static final long SEGMENT_BYTES = 16 << 20;
+    private static final String NO_EVIDENCE = "is not known to have been synchronous";
 
     private final StoreClients clients = new StoreClients();
     private LocalPostgres primary;
@@ -77,41 +79,10 @@ class DataLossDetectorTest {
         store.close();
         promoteStandby(standby);
 
-        assertRefused(acceptingUrl, "a standby that was not synchronous");
+        assertRefused(acceptingUrl, NO_EVIDENCE);
         try (var exporter = new PostgresExporter(DatabaseUrl.parse(getUrl()))) {
             assertEquals(1, exporter.exportShard(0, rows -> {}).lastSequence());
         }
-    }
-
-    @Test
-    void acceptsOnlySynchronousOneOfTwoStandbys() throws Exception {
-        try (var synchronous = new LocalPostgres()) {
-            synchronous.startAsStandby(primary, "second");
-            setSynchronousStandby("second");
-            standby.kill();
-            store.write(createCommit(2, "confirmed"));
-            store.close();
-            synchronous.kill();
-            promoteStandby(standby);
-            promoteStandby(synchronous);
-
-            assertRefused(getUrl(), "a standby that was not synchronous");
-            assertTakesOverAndCommits(connectClient(synchronous.getUrl("postgres")), 3);
-        }
-    }
-
-    @Test
-    void acceptsRestartedSynchronousStandbyWithRestoreCommandForOrdinaryRole() throws Exception {
-        setSynchronousStandby("first");
-        executeSql(primary, "CREATE ROLE broker LOGIN IN ROLE pg_read_all_data, pg_write_all_data");
-        store.close();
-        standby.changeSetting("restore_command", "false");
-        primary.kill();
-        standby.promote();
-        stopStandbyCleanly();
-        standby.restart();
-
-        assertTakesOverAndCommits(connectClient(getUrl() + "&user=broker"), 2);
     }
 
     /** After a crash, or without primary_conninfo, the server has the settings and state of an archive recovery. */
@@ -131,8 +102,7 @@ class DataLossDetectorTest {
         }
         standby.restart();
 
-        KnownIssue.expectFailure(
-                "recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl(), stateDirectory)));
+        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
     }
 
     @Test
@@ -159,23 +129,12 @@ class DataLossDetectorTest {
         assertRefused(getUrl(), "lost confirmed writes");
     }
 
-    /** Nothing that any process can read differs from a lossless failover. */
-    @Test
-    void refusesFormerSynchronousStandbyWithoutAnyWitness() throws Exception {
-        setSynchronousStandby("first");
-        commitWithoutStandby();
-        store.close();
-        promoteStandby(standby);
-
-        KnownIssue.expectFailure("the database was accepted", () -> assertRefused(getUrl(), "lost confirmed writes"));
-    }
-
     @Test
     void refusesLaggingQuorumStandbyAndAcceptsCurrentOne() throws Exception {
         try (var current = new LocalPostgres()) {
             current.startAsStandby(primary, "second");
             primary.changeSetting("synchronous_standby_names", "ANY 1 (\"first\", second)");
-            standby.waitUntilTrue("SELECT synchronous_names = '{first,second}' FROM fenceq.timeline");
+            waitForRecord(2, 0);
             standby.kill();
             store.write(createCommit(2, "confirmed"));
             store.close();
@@ -188,8 +147,8 @@ class DataLossDetectorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"recovery_target = immediate, a point in time", "'', an archive"})
-    void refusesRecoveredCopyOfSynchronousCluster(String setting, String expectedReason) throws Exception {
+    @ValueSource(strings = {"recovery_target = immediate", ""})
+    void refusesRecoveredCopyOfSynchronousCluster(String setting) throws Exception {
         setSynchronousStandby("first");
         store.close();
         // Moves the point at which the standby's recovery is consistent beyond the record of the synchronous standby.
@@ -207,7 +166,7 @@ class DataLossDetectorTest {
                 StandardOpenOption.APPEND);
         standby.restart();
 
-        assertRefused(getUrl(), expectedReason);
+        assertRefused(getUrl(), NO_EVIDENCE);
     }
 
     @Test
@@ -230,10 +189,10 @@ class DataLossDetectorTest {
 
     /** A subscriber has such a connection while it copies a table. */
     @Test
-    void acceptsLogicalReplicationConnectionWithoutActiveSlot() throws Exception {
+    void requiresPrivilegeForStandbyButNotForSubscriber() throws Exception {
         executeSql(primary, "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data, pg_write_all_data");
         String url = getUrl() + "&user=reader";
-        assertRefused(url, "only asynchronous standbys");
+        assertRefused(url, "run GRANT pg_read_all_stats TO reader");
         standby.kill();
         try (Connection subscriber = DriverManager.getConnection(primary.getUrl("postgres")
                 + "&replication=database&assumeMinServerVersion=15&preferQueryMode=simple")) {
@@ -260,31 +219,12 @@ class DataLossDetectorTest {
     }
 
     @Test
-    void recordsLossAfterAnotherClientHasReusedSequence() throws Exception {
-        setSynchronousStandby("first");
-        store.close();
-        // Only the primary lets this role connect, until the other client has written.
-        executeSql(primary, "CREATE ROLE delayed SUPERUSER");
-        standby.kill();
-        primary.changeSetting("synchronous_standby_names", "");
-        executeSql(primary, "ALTER ROLE delayed LOGIN");
-        connectClient(getUrl() + "&user=delayed&acceptAsynchronousStandbys=true")
-                .write(createCommit(2, "lost"));
-        promoteStandby(standby);
-        assertTakesOverAndCommits(connectClient(getUrl()), 2);
-
-        executeSql(standby, "ALTER ROLE delayed LOGIN");
-
-        standby.waitUntilTrue("SELECT loss_reason LIKE 'it lacks commits%' FROM fenceq.timeline");
-    }
-
-    @Test
     void refusesStandbyThatReplayedOnlyWholeSegments() throws Exception {
         stopPrimaryAtEndOfSegment();
         standby.kill();
         promoteStandby(standby);
 
-        assertRefused(getUrl(), "recovered from an archive");
+        assertRefused(getUrl(), NO_EVIDENCE);
     }
 
     @Test
@@ -315,22 +255,7 @@ class DataLossDetectorTest {
         store.close();
         promoteStandby(standby);
 
-        KnownIssue.expectFailure(
-                "recovered from an archive", () -> assertDoesNotThrow(() -> connectClient(getUrl(), stateDirectory)));
-    }
-
-    /** {@link #store} finds its last commit on the standby, and cannot know of the other client. */
-    @Test
-    void refusesDetachedStandbyThatAllListedWitnessesAccept() throws Exception {
-        detachSynchronousStandby();
-        primary.changeSetting("synchronous_standby_names", "");
-        try (BlockingStore unlistedClient = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
-            assertTakesOverAndCommits(unlistedClient, 2);
-        }
-        store.close();
-        promoteStandby(standby);
-
-        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
+        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
     }
 
     @Test
@@ -340,60 +265,167 @@ class DataLossDetectorTest {
         store.close();
         promoteStandby(standby);
 
-        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
-    }
-
-    /** The state file either lags behind the database, or was backed up at the end of the archived WAL. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesArchiveRecoveryDespiteRestoredStateFile(boolean isAtEndOfSegment) throws Exception {
-        if (isAtEndOfSegment) {
-            stopPrimaryAtEndOfSegment();
-            standby.kill();
-        } else {
-            executeSql(primary, "UPDATE fenceq.witnesses SET commit_number = commit_number + 20");
-            detachSynchronousStandby();
-            store.close();
-        }
-        promoteStandby(standby);
-
-        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
-    }
-
-    /** {@link #store} is idle as a paused broker is, so it finds its last commit on the standby. */
-    @Test
-    void refusesAsynchronousPromotionThatAllListedWitnessesAccept() throws Exception {
-        standby.kill();
-        try (BlockingStore unlistedClient = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
-            assertTakesOverAndCommits(unlistedClient, 2);
-        }
-        promoteStandby(standby);
-
-        assertRefused(getUrl(), "a standby that was not synchronous");
+        clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
     }
 
     @Test
     void acceptsPrimaryThatRestartedInStandbyMode() throws Exception {
         restartPrimaryInStandbyMode();
 
-        KnownIssue.expectFailure(
-                "was not synchronous", () -> assertDoesNotThrow(() -> connectClient(getUrl(), stateDirectory)));
+        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
     }
 
-    /** A broker of 0.4.0 is such a member. It runs beside the only witness, or after that has stopped. */
-    @ParameterizedTest
-    @CsvSource({"2, 0", "1, 60"})
-    void keepsVerdictIfMemberHasNoWitness(int memberCount, int heartbeatDelaySeconds) throws Exception {
-        setSynchronousStandby("first");
-        // A running client would remove these members, which have no connection.
+    /** Both standbys have the same name, and the promoted one has no primary_conninfo. */
+    @Test
+    void refusesAsynchronousOneOfTwoStandbysAndAcceptsOther() throws Exception {
+        try (var other = new LocalPostgres()) {
+            setSynchronousStandby("first");
+            other.startAsStandby(primary, "first");
+            primary.waitUntilTrue("SELECT count(*) = 2 FROM pg_stat_replication WHERE replay_lsn IS NOT NULL");
+            waitForRecord(2, 1);
+            waitUntilReplayed(other);
+            other.changeSetting("primary_conninfo", "");
+            other.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver");
+            store.write(createCommit(2, "confirmed"));
+            store.close();
+            primary.kill();
+            other.promote();
+
+            assertRefused(other.getUrl("postgres"), NO_EVIDENCE);
+            standby.promote();
+            assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 3);
+        }
+    }
+
+    @Test
+    void acceptsCurrentAsynchronousStandbyOnceWitnessArrivesAndEndsTenures() throws Exception {
+        waitForRecord(1, 0);
         store.close();
-        executeSql(primary, """
-                INSERT INTO fenceq.members SELECT id, 1, '', '', false, id, 1e6 * (extract(epoch FROM now()) + %s)
-                FROM generate_series(1, %s) id""".formatted(heartbeatDelaySeconds, memberCount));
-        detachSynchronousStandby();
+        primary.kill();
+        standby.promote();
+
+        assertRefused(getUrl(), "only 0 of the 1 brokers");
+        BlockingStore client = connectClient(getUrl(), stateDirectory);
+        assertInstanceOf(WriteResult.Fenced.class, client.write(createCommit(2, "fenced")));
+        assertTakesOverAndCommits(client, 2);
+    }
+
+    /** After a power loss, the file can lack confirmed commits, and so agree with a standby that lacks them too. */
+    @Test
+    void refusesAsynchronousStandbyWhoseWitnessIsFromEarlierBoot(@TempDir Path rebootedDirectory) throws Exception {
+        waitForRecord(1, 0);
+        long clusterId = store.callOnStoreThread(Store::getLayout).clusterId();
+        store.close();
+        primary.kill();
+        standby.promote();
+        try (var files = new WitnessFiles(stateDirectory, clusterId);
+                var unclosedFiles = new WitnessFiles(rebootedDirectory, clusterId, "earlier boot")) {
+            files.readCommits().forEach(unclosedFiles::saveCommit);
+
+            clients.assertRefused(getUrl(), rebootedDirectory, NO_EVIDENCE);
+        }
+    }
+
+    @Test
+    void acceptsOnlySynchronousStandbyWithoutAnyWitness() throws Exception {
+        setSynchronousStandby("first");
+        store.write(createCommit(2, "confirmed"));
+        store.close();
+        primary.kill();
+        standby.promote();
+
+        assertTakesOverAndCommits(connectClient(getUrl()), 3);
+    }
+
+    /** The standby's name is in no form that brokers could compare with that at the primary. */
+    @Test
+    void continuesOnRestartedSynchronousStandbyDespiteMissingWitness() throws Exception {
+        standby.changeSetting(
+                "primary_conninfo",
+                "postgresql://postgres@127.0.0.1:" + primary.getPort() + "?application_name=15%2Fmain");
+        setSynchronousStandby("15/main");
+        addMissingWitness();
+        standby.kill();
         promoteStandby(standby);
 
-        clients.assertRefused(getUrl(), stateDirectory, "recovered from an archive");
+        assertTakesOverAndCommits(store, 2);
+    }
+
+    @Test
+    void refusesFormerSynchronousStandbyWithoutAnyWitness() throws Exception {
+        setSynchronousStandby("first");
+        commitWithoutStandby();
+        store.close();
+        promoteStandby(standby);
+
+        assertRefused(getUrl(), NO_EVIDENCE);
+    }
+
+    @Test
+    void refusesArchiveRecoveryDespiteOutdatedStateFile() throws Exception {
+        executeSql(primary, "UPDATE fenceq.witnesses SET commit_number = commit_number + 20");
+        detachSynchronousStandby();
+        store.close();
+        promoteStandby(standby);
+
+        clients.assertRefused(getUrl(), stateDirectory, NO_EVIDENCE);
+    }
+
+    @Test
+    void countsNoArchiverAsSynchronousStandby() throws Exception {
+        Process archiver = new ProcessBuilder(
+                        Path.of(System.getenv(LocalPostgres.BIN_VARIABLE), "pg_receivewal")
+                                .toString(),
+                        "--synchronous",
+                        "--no-loop",
+                        "--directory=" + Files.createDirectory(stateDirectory.resolve("wal")),
+                        "--dbname=host=127.0.0.1 user=postgres application_name=archiver port=" + primary.getPort())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            for (String names : List.of("archiver", "ANY 1 (archiver, \"first\")")) {
+                primary.changeSetting("synchronous_standby_names", names);
+                primary.waitUntilTrue(
+                        "SELECT sync_state = '%s' FROM pg_stat_replication WHERE application_name = 'archiver'"
+                                .formatted(names.startsWith("ANY") ? "quorum" : "sync"));
+                assertRefused(getUrl(), "only asynchronous standbys");
+            }
+            primary.changeSetting("synchronous_standby_names", "ANY 2 (archiver, \"first\")");
+            waitForRecord(1, 1);
+            assertTakesOverAndCommits(connectClient(getUrl()), 2);
+        } finally {
+            archiver.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void isNotWritableWithoutSynchronousStandby() throws Exception {
+        setSynchronousStandby("first");
+        assertTrue(store.callOnStoreThread(Store::isWritable));
+
+        standby.kill();
+        BlockingStore.retryUntil(() -> store.callOnStoreThread(Store::isWritable), isWritable -> !isWritable);
+        standby.restart();
+        BlockingStore.retryUntil(() -> store.callOnStoreThread(Store::isWritable), isWritable -> isWritable);
+    }
+
+    @Test
+    void recordsLossAfterAnotherClientHasReusedSequence() throws Exception {
+        setSynchronousStandby("first");
+        store.close();
+        // Only the primary lets this role connect, until the other client has written.
+        executeSql(primary, "CREATE ROLE delayed SUPERUSER");
+        standby.kill();
+        primary.changeSetting("synchronous_standby_names", "");
+        executeSql(primary, "ALTER ROLE delayed LOGIN");
+        connectClient(getUrl() + "&user=delayed&acceptAsynchronousStandbys=true")
+                .write(createCommit(2, "lost"));
+        promoteStandby(standby);
+        assertTakesOverAndCommits(connectClient(getUrl(), stateDirectory), 2);
+
+        executeSql(standby, "ALTER ROLE delayed LOGIN");
+
+        standby.waitUntilTrue("SELECT loss_reason LIKE 'it lacks commits%' FROM fenceq.timeline");
     }
 
     private void restartPrimaryInStandbyMode() throws Exception {
@@ -416,6 +448,8 @@ class DataLossDetectorTest {
     /** Leaves the standby with a restore_command, and with the WAL that an archive would have. */
     private void stopPrimaryAtEndOfSegment() throws Exception {
         setSynchronousStandby("first");
+        // A running broker commits every 0.5 s.
+        store.write(WriteOperation.createLeaseProbe(0));
         store.close();
         standby.changeSetting("restore_command", "false");
         // Background processes of the primary can write WAL between the switch and the kill.
@@ -438,7 +472,24 @@ class DataLossDetectorTest {
 
     private void setSynchronousStandby(String name) throws Exception {
         primary.changeSetting("synchronous_standby_names", '"' + name + '"');
-        standby.waitUntilTrue("SELECT is_synchronous AND synchronous_names = '{" + name + "}' FROM fenceq.timeline");
+        waitForRecord(1, 1);
+    }
+
+    private void waitForRecord(int standbyCount, int synchronousCount) throws Exception {
+        standby.waitUntilTrue("SELECT (standby_count, synchronous_standby_count) = (%s, %s) FROM fenceq.timeline"
+                .formatted(standbyCount, synchronousCount));
+    }
+
+    /** Commits with a client that then fails together with the primary, and leaves no state directory. */
+    private void addMissingWitness() throws Exception {
+        try (BlockingStore client = connectClient(getUrl() + "&acceptAsynchronousStandbys=true")) {
+            client.write(WriteOperation.createLeaseProbe(0));
+        }
+    }
+
+    private void waitUntilReplayed(LocalPostgres server) throws Exception {
+        server.waitUntilTrue("SELECT pg_last_wal_replay_lsn() - '0/0' >= "
+                + queryLong(primary, "SELECT pg_current_wal_flush_lsn() - '0/0'"));
     }
 
     /** SIGTERM is a clean shutdown, after which the server shows nothing of its recovery. */

@@ -6,22 +6,27 @@ import static io.fenceq.store.postgres.PostgresStoreTest.createCommit;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.hash.Hashing;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.testing.BlockingStore;
-import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -39,22 +44,9 @@ class WitnessTest {
     private static final long SMALL_ID_EPOCH_LIMIT = 1L << 33;
 
     /** Leaves the schema of 0.4.0. */
-    private static final String DROP_TABLES_OF_UPGRADE =
-            "DROP TABLE fenceq.timeline, fenceq.witnesses, fenceq.verified_start, fenceq.outages;"
-                    + " DROP FUNCTION IF EXISTS fenceq.record_idle_period CASCADE";
-
-    /** The call with which a broker of 0.4.0 sweeps the members. */
-    private static final String SWEEP_MEMBERS =
-            "SELECT fenceq.update_membership(NULL, 0, '', '', false, '', 0, 0, %s, 0, 1500000)"
-                    .formatted(Long.MAX_VALUE);
-
-    /** Has the effect of one sweep per 0.1 s since the last one, however slowly the test runs. */
-    private static final String CONTINUE_SWEEPS = """
-            DO $$ DECLARE now_micros bigint := 1e6 * extract(epoch FROM now()); BEGIN LOOP
-              UPDATE fenceq.membership SET swept_at_micros = least(swept_at_micros + 100000, now_micros)
-              WHERE swept_at_micros < now_micros;
-              EXIT WHEN NOT FOUND;
-            END LOOP; END $$""";
+    private static final String UNDO_MIGRATION = """
+            DROP TABLE fenceq.timeline, fenceq.witnesses, fenceq.verified_start, fenceq.server_starts;
+            DELETE FROM fenceq.migrations WHERE version = 4""";
 
     private final StoreClients clients = new StoreClients();
     private LocalPostgres server;
@@ -165,21 +157,6 @@ class WitnessTest {
     }
 
     @Test
-    void recordsNoLossAfterTrialRunOnCopyUnderAnotherUrl(@TempDir Path trialStateDirectory) throws Exception {
-        copyFiles();
-        copy.restart();
-        try (BlockingStore trialClient = clients.connectClient(copy.getUrl("postgres"), trialStateDirectory)) {
-            assertTakesOverAndCommits(trialClient, 1);
-        }
-        copy.kill();
-        // A running broker commits every 0.5 s.
-        store.write(WriteOperation.createLeaseProbe(0));
-
-        clients.assertRefused(url, trialStateDirectory, "under another URL");
-        assertEquals(new WriteResult.Committed(1), store.write(createCommit(1, "next")));
-    }
-
-    @Test
     void ignoresDamagedFileAndUnusableStateDirectory() throws Exception {
         store.close();
         Path file;
@@ -211,23 +188,6 @@ class WitnessTest {
         assertEquals(exportMillis, readEndOfHistoryMillis());
     }
 
-    /** A broker of 0.4.0 ignores the verdict. */
-    @Test
-    void exportsNoHeartbeatTimeAfterLoss() throws Exception {
-        copyFiles();
-        store.write(createCommit(1, "lost"));
-        store.close();
-        replaceServerWithCopy();
-        long expectedMillis = readEndOfHistoryMillis();
-        clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
-
-        executeSql(
-                copy,
-                "INSERT INTO fenceq.members VALUES ('old', 1, '', '', false, 1, 1e6 * extract(epoch FROM now()))");
-
-        assertEquals(expectedMillis, readEndOfHistoryMillis());
-    }
-
     @Test
     void exportsTimeOfLastCommitInReloadedDump() throws Exception {
         executeSql(server, "CREATE TABLE dumped_witnesses AS TABLE fenceq.witnesses");
@@ -238,7 +198,7 @@ class WitnessTest {
                 ALTER TABLE fenceq.cluster RENAME TO dumped; CREATE TABLE fenceq.cluster AS TABLE fenceq.dumped;
                 DELETE FROM fenceq.witnesses; INSERT INTO fenceq.witnesses TABLE dumped_witnesses""");
 
-        clients.assertRefused(url, stateDirectory, "a copy of another database");
+        clients.assertRefused(url, stateDirectory, "lacks commits");
 
         assertEquals(expectedMillis, readEndOfHistoryMillis());
     }
@@ -282,7 +242,6 @@ class WitnessTest {
         long startMillis = System.currentTimeMillis();
         store.write(WriteOperation.createLeaseProbe(0));
         store.close();
-        waitUntilIdle();
         long endMillis = System.currentTimeMillis();
         commitOnConcurrentCopy(stateDirectory);
         if (isWitnessLate) commitWithNewClient(url, null, 1);
@@ -295,7 +254,6 @@ class WitnessTest {
     @Test
     void exportsNoTimeOfIdlePeriodThatPrecedesLoss() throws Exception {
         store.close();
-        waitUntilIdle();
         commitWithNewClient(url, stateDirectory, 1);
         copyFiles();
         long expectedMillis = readEndOfHistoryMillis();
@@ -307,44 +265,17 @@ class WitnessTest {
         assertEquals(expectedMillis, readEndOfHistoryMillis());
     }
 
-    /** Some brokers move to a copy and return, while one stays. Every file and row is the same as after a trial run. */
-    @Test
-    void knownIssueRecordsLossAfterReturnFromConcurrentCopy(@TempDir Path laterStateDirectory) throws Exception {
-        commitOnConcurrentCopy(laterStateDirectory);
-        store.write(WriteOperation.createLeaseProbe(0));
-
-        clients.assertRefused(url, laterStateDirectory, "lacks commits");
-        KnownIssue.expectFailure("the database was accepted", () -> clients.assertRefused(url, null, "lacks commits"));
-    }
-
     @Test
     void recordsLossOfCopyFromBeforeUpgrade() throws Exception {
         store.close();
         copyFiles();
         long copyMillis = System.currentTimeMillis();
         replaceServerWithCopy();
-        executeSql(copy, DROP_TABLES_OF_UPGRADE + "; UPDATE fenceq.membership SET swept_at_micros = 0");
+        executeSql(copy, UNDO_MIGRATION + "; UPDATE fenceq.membership SET swept_at_micros = 0");
 
         clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits");
         clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
         assertTrue(readEndOfHistoryMillis() <= copyMillis);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void recordsNoLossAfterTrialRunThatPrecedesRestartOrUpgrade(boolean isUpgrade, @TempDir Path trialStateDirectory)
-            throws Exception {
-        commitOnConcurrentCopy(trialStateDirectory);
-        store.write(createCommit(1, "kept"));
-        store.close();
-        if (isUpgrade) executeSql(server, DROP_TABLES_OF_UPGRADE + "; " + SWEEP_MEMBERS);
-        else restartServer(server);
-
-        // The first refusal precedes the verification of the server's start, and the second follows it.
-        for (int sequence = 2; sequence <= 3; sequence++) {
-            clients.assertRefused(url, trialStateDirectory, "under another URL");
-            commitWithNewClient(url, isUpgrade ? null : stateDirectory, sequence);
-        }
     }
 
     @Test
@@ -352,64 +283,13 @@ class WitnessTest {
         store.close();
         copyFiles();
         copy.restart();
-        executeSql(copy, DROP_TABLES_OF_UPGRADE);
+        executeSql(copy, UNDO_MIGRATION);
         restartServer(server);
         commitWithNewClient(server.getUrl("postgres"), upgradedStateDirectory, 1);
         server.kill();
 
         clients.assertRefused(copy.getUrl("postgres"), upgradedStateDirectory, "lacks commits");
         clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false"})
-    void recordsNoLossAfterTrialRunWhileOnlyEarlierReleaseServes(
-            boolean restartsBeforeTrial, boolean resumesSweeps, @TempDir Path trialStateDirectory) throws Exception {
-        store.close();
-        if (restartsBeforeTrial) restartServer(server);
-        executeSql(server, SWEEP_MEMBERS);
-        commitOnConcurrentCopy(trialStateDirectory);
-        executeSql(server, CONTINUE_SWEEPS);
-        if (!restartsBeforeTrial) restartServer(server);
-        if (resumesSweeps) executeSql(server, SWEEP_MEMBERS);
-
-        for (int sequence = 1; sequence <= 2; sequence++) {
-            clients.assertRefused(url, trialStateDirectory, "under another URL");
-            commitWithNewClient(url, stateDirectory, sequence);
-        }
-    }
-
-    /** The copy's last sweep follows the lost commits, as the original's does after a trial run. */
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void recordsLossOfCopyThatEarlierReleaseUsedFirst(boolean restartsCopy, @TempDir Path laterStateDirectory)
-            throws Exception {
-        store.close();
-        waitUntilIdle();
-        copyFiles();
-        long copyMillis = System.currentTimeMillis();
-        restartServer(server);
-        commitWithNewClient(url, laterStateDirectory, 1);
-        replaceServerWithCopy();
-        executeSql(copy, SWEEP_MEMBERS);
-        if (restartsCopy) restartServer(copy);
-
-        clients.assertRefused(copy.getUrl("postgres"), laterStateDirectory, "lacks commits that a broker has seen");
-        assertTrue(readEndOfHistoryMillis() <= copyMillis);
-    }
-
-    /** The copy and {@link #stateDirectory} are the same as if the primary had failed and restarted in standby mode. */
-    @Test
-    void refusesEarlierCopyOfPrimaryThatStartedInStandbyMode() throws Exception {
-        store.close();
-        copy.copyBaseBackup(server, "pg_basebackup");
-        // Removes primary_conninfo.
-        Files.writeString(copy.getDataDirectory().resolve("postgresql.auto.conf"), "");
-        commitWithNewClient(url, null, 1);
-        replaceServerWithCopy();
-        copy.promote();
-
-        clients.assertRefused(url, stateDirectory, "was not synchronous");
     }
 
     @Test
@@ -424,6 +304,141 @@ class WitnessTest {
         assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 2);
     }
 
+    /** Some brokers move to a copy and return, while one stays. */
+    @Test
+    void recordsLossAfterReturnFromConcurrentCopy(@TempDir Path laterStateDirectory) throws Exception {
+        commitOnConcurrentCopy(laterStateDirectory);
+        long endMillis = System.currentTimeMillis();
+        store.write(WriteOperation.createLeaseProbe(0));
+
+        clients.assertRefused(url, laterStateDirectory, "lacks commits");
+        clients.assertRefused(url, null, "lacks commits");
+        assertTrue(readEndOfHistoryMillis() < endMillis);
+    }
+
+    @Test
+    void continuesAfterRecoveryFromTrialRunWithSharedStateDirectory() throws Exception {
+        store.close();
+        commitOnConcurrentCopy(stateDirectory);
+        clients.assertRefused(url, stateDirectory, "fenceq store recover --store URL");
+
+        recoverDatabase(url);
+
+        assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 2);
+    }
+
+    @Test
+    void refusesDatabaseUntilRecoveryFinishesAndThenRefusesEarlierClient() throws Exception {
+        long endOfHistoryMillis = readEndOfHistoryMillis();
+        var detector = new DataLossDetector(null);
+        var layout = store.callOnStoreThread(Store::getLayout);
+        Executable openSession =
+                () -> Session.open(DatabaseUrl.parse(url), layout, detector).close();
+        assertDoesNotThrow(openSession);
+        store.close();
+        try (var interrupted = new PostgresRecovery(DatabaseUrl.parse(url))) {
+            interrupted.beginRecovery();
+        }
+        clients.assertRefused(url, stateDirectory, "its recovery has not finished");
+
+        recoverDatabase(url);
+
+        try (var recovery = new PostgresRecovery(DatabaseUrl.parse(url))) {
+            assertEquals(
+                    new PostgresRecovery.Status(null, true, true, Instant.ofEpochMilli(endOfHistoryMillis)),
+                    recovery.readStatus());
+            commitWithNewClient(url, stateDirectory, 2);
+            assertFalse(recovery.readStatus().isJustRecovered());
+        }
+        String message = assertThrows(SQLException.class, openSession).getMessage();
+        assertTrue(message.contains("restart this broker"), message);
+    }
+
+    @Test
+    void keepsOriginalRunningAfterTrialRunOnRecoveredCopy() throws Exception {
+        copyFiles();
+        store.write(createCommit(1, "only in the original"));
+        copy.restart();
+        clients.assertRefused(copy.getUrl("postgres"), stateDirectory, "lacks commits");
+        recoverDatabase(copy.getUrl("postgres"));
+        commitWithNewClient(copy.getUrl("postgres"), stateDirectory, 2);
+        copy.kill();
+
+        clients.assertRefused(url, stateDirectory, "if that was a trial, delete");
+        restartServer(server);
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "next")));
+    }
+
+    /** Amazon Aurora refuses such functions. */
+    @Test
+    void callsNoWalFunctionWithoutPromotion() throws Exception {
+        store.close();
+        executeSql(server, """
+                CREATE ROLE broker LOGIN IN ROLE pg_read_all_data, pg_write_all_data;
+                REVOKE EXECUTE ON FUNCTION pg_current_wal_insert_lsn, pg_current_wal_lsn, pg_walfile_name,
+                  pg_last_wal_receive_lsn, pg_last_wal_replay_lsn, pg_last_xact_replay_timestamp FROM PUBLIC""");
+        restartServer(server);
+
+        commitWithNewClient(url + "&user=broker", stateDirectory, 1);
+    }
+
+    @Test
+    void migratesRecordsAndReadsStateFileOfPreviousRelease(@TempDir Path previousStateDirectory) throws Exception {
+        long clusterId = store.callOnStoreThread(Store::getLayout).clusterId();
+        store.close();
+        executeSql(server, """
+                ALTER TABLE fenceq.timeline DROP standby_count, DROP synchronous_standby_count, DROP recovered_at_micros,
+                  ADD is_synchronous boolean, ADD synchronous_names text[];
+                ALTER TABLE fenceq.witnesses DROP is_verified_exactly;
+                CREATE TABLE fenceq.outages AS
+                SELECT last_commit_at AS began_at, verified_at AS ended_at, last_commit_at FROM fenceq.server_starts;
+                DROP TABLE fenceq.server_starts;
+                UPDATE fenceq.timeline SET timeline_id = left(pg_walfile_name(pg_current_wal_insert_lsn()), 8);
+                DELETE FROM fenceq.migrations WHERE version = 4""");
+        long expectedMillis = readEndOfHistoryMillis();
+        ByteBuffer content =
+                ByteBuffer.allocate(36).putInt(1).putInt(12_345).putLong(7).putLong(1);
+        content.putLong(1000 * System.currentTimeMillis());
+        content.putInt(Hashing.crc32c().hashBytes(content.array(), 0, 32).asInt());
+        Path directory = Files.createDirectory(previousStateDirectory.resolve("postgres-" + clusterId));
+        Files.write(directory.resolve("7"), content.array());
+
+        assertEquals(
+                new WriteResult.Committed(1),
+                clients.connectClient(url, stateDirectory).write(createCommit(1, "kept")));
+        clients.assertRefused(url, previousStateDirectory, "lacks commits");
+        assertEquals(expectedMillis, readEndOfHistoryMillis());
+    }
+
+    @Test
+    void treatsUnclosedFileAsExactOnlyUntilNextBoot() throws Exception {
+        var commit = new Witness.Commit(7, 3, new Witness.Run(1, 2), true);
+        try (var rebooted = new WitnessFiles(stateDirectory, 1, "second boot");
+                var sameBoot = new WitnessFiles(stateDirectory, 1, "first boot")) {
+            try (var files = new WitnessFiles(stateDirectory, 1, "first boot")) {
+                files.saveCommit(commit);
+                assertEquals(List.of(commit), sameBoot.readCommits());
+                assertFalse(rebooted.readCommits().get(0).isExact());
+            }
+            assertEquals(List.of(commit), rebooted.readCommits());
+        }
+    }
+
+    /** Makes one commit. */
+    private static void recoverDatabase(String databaseUrl) throws Exception {
+        var storeThread = Executors.newSingleThreadScheduledExecutor();
+        try (var recovery = new PostgresRecovery(DatabaseUrl.parse(databaseUrl))) {
+            recovery.beginRecovery();
+            try (var writer =
+                    new BlockingStore(recovery.connectStore(storeThread).get(), storeThread)) {
+                assertTakesOverAndCommits(writer, 1);
+            }
+            recovery.finishRecovery();
+        } finally {
+            storeThread.shutdownNow();
+        }
+    }
+
     private void commitOnConcurrentCopy(Path clientStateDirectory) throws Exception {
         copyFiles();
         copy.restart();
@@ -436,12 +451,6 @@ class WitnessTest {
         try (BlockingStore client = clients.connectClient(clientUrl, clientStateDirectory)) {
             assertTakesOverAndCommits(client, sequence);
         }
-    }
-
-    private void waitUntilIdle() throws Exception {
-        server.waitUntilTrue("""
-                SELECT max(greatest(committed_at, to_timestamp(swept_at_micros / 1e6))) < now() - interval '1 s'
-                FROM fenceq.witnesses, fenceq.membership""");
     }
 
     private long assertHistoryEndsBetween(long startMillis, long endMillis) throws IOException {

@@ -1,0 +1,76 @@
+package io.fenceq.store.postgres;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+/** Reads which standbys the primary has, and for which of them its commits wait. */
+final class Standbys {
+    /**
+     * A standby has no database, unlike a subscriber, and replays WAL, unlike a backup or an archiver. Without
+     * pg_read_all_stats, the state of every receiver is null, and only its name suggests that it is no standby.
+     */
+    private static final String RECEIVERS = """
+            SELECT r.state IS NULL AS is_hidden, r.sync_state IN ('sync', 'quorum') AS is_awaited,
+              a.datid IS NULL AND CASE WHEN r.state IS NOT NULL THEN r.replay_lsn IS NOT NULL ELSE r.application_name
+                NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup') END AS is_standby
+            FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)""";
+
+    /** The number of receivers that must store a commit. */
+    private static final String QUORUM_SIZE = """
+            CASE WHEN current_setting('synchronous_standby_names') = '' THEN 0
+            ELSE coalesce(substring(current_setting('synchronous_standby_names') FROM '^[^(]*\\m(\\d+)\\s*\\(')::int, 1) END""";
+
+    /** No member of a quorum has every commit if more receivers are awaited than required. */
+    private static final String READ_STATE = """
+            SELECT count(*) FILTER (WHERE is_standby) AS standby_count,
+              count(*) FILTER (WHERE is_standby AND is_hidden) AS hidden_standby_count,
+              CASE WHEN count(*) FILTER (WHERE is_awaited) > %1$s THEN 0
+                ELSE count(*) FILTER (WHERE is_standby AND is_awaited) END AS synchronous_standby_count,
+              count(*) FILTER (WHERE is_awaited AND NOT is_standby) >= %1$s AS commits_without_standby,
+              count(*) FILTER (WHERE is_awaited OR is_hidden) >= %1$s AS has_quorum
+            FROM (%2$s) receivers""".formatted(QUORUM_SIZE, RECEIVERS);
+
+    private static final String RECORD_STATE = """
+            WITH state AS (%s), updated AS (
+              UPDATE fenceq.timeline t
+              SET standby_count = s.standby_count, synchronous_standby_count = s.synchronous_standby_count FROM state s
+              WHERE (t.standby_count, t.synchronous_standby_count)
+                IS DISTINCT FROM (s.standby_count, s.synchronous_standby_count)
+            )
+            SELECT has_quorum FROM state""".formatted(READ_STATE);
+
+    private Standbys() {}
+
+    /** Throws if the role cannot see the state of a standby, or if commits wait for no standby and {@code url} does not accept that. */
+    static void checkConfiguration(Connection connection, DatabaseUrl url) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet state = statement.executeQuery(READ_STATE)) {
+            state.next();
+            if (state.getInt("hidden_standby_count") > 0) {
+                throw Schema.createRefusal(
+                        "the server has standbys, and the role cannot see whether they are synchronous; run GRANT pg_read_all_stats TO "
+                                + statement.enquoteIdentifier(
+                                        connection.getMetaData().getUserName(), false));
+            }
+            if (state.getInt("standby_count") > 0
+                    && state.getBoolean("commits_without_standby")
+                    && !url.acceptsAsynchronousStandbys()) {
+                throw Schema.createRefusal(
+                        "the server has only asynchronous standbys, whose promotion loses confirmed writes; name a standby in synchronous_standby_names, or accept that risk with the URL parameter "
+                                + DatabaseUrl.ACCEPT_ASYNCHRONOUS_STANDBYS + "=true");
+            }
+        }
+    }
+
+    /** Returns false if commits wait for a synchronous standby that is not connected. */
+    static boolean hasQuorum(Session session) throws SQLException {
+        return session.queryRow(READ_STATE, row -> row.getBoolean("has_quorum"));
+    }
+
+    /** Stores the numbers of standbys in {@code fenceq.timeline}, which each of them replicates. Returns {@link #hasQuorum}. */
+    static boolean recordState(Session session) throws SQLException {
+        return session.queryRow(RECORD_STATE, row -> row.getBoolean("has_quorum"));
+    }
+}

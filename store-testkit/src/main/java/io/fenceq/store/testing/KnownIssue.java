@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks a test of a bug that is listed under "Known issues" in the README. */
+/** Marks a test of a bug in docs/known-issues.md, or of an undetectable case in docs/guarantees.md. */
 public final class KnownIssue {
     private KnownIssue() {}
 
@@ -21,6 +21,6 @@ public final class KnownIssue {
         } catch (Throwable e) {
             fail("expected an assertion to fail with: " + expectedMessage, e);
         }
-        fail("the test passes, so remove expectFailure and the README's known issue: " + expectedMessage);
+        fail("the test passes, so remove expectFailure and its entry in the manual: " + expectedMessage);
     }
 }

@@ -1,10 +1,12 @@
 package io.fenceq.cli.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
 import io.fenceq.cli.backup.DataLossWriter;
 import io.fenceq.cli.connection.NodeTlsOptions;
+import io.fenceq.store.postgres.DatabaseUrl;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.NodeStatus;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +30,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "recover",
         description =
-                "Continue from what remains after a majority of the replicas have lost their data, or were moved or restored from copies.")
+                "Continue from what remains after a majority of the replicas have lost their data, or were moved or restored from copies, or after PostgreSQL may have lost writes.")
 final class StoreRecoverCommand implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final long POLL_INTERVAL_MILLIS = 100;
@@ -41,11 +44,14 @@ final class StoreRecoverCommand implements Callable<Integer> {
 
     @Option(
             names = "--address",
-            required = true,
             split = ",",
             paramLabel = "HOST:PORT",
             description = "All replicas. They must be running, the lost ones with empty directories or copies.")
     List<String> addresses = List.of();
+
+    @Option(names = "--store", paramLabel = "URL", description = "The PostgreSQL database, instead of --address.")
+    @Nullable
+    String databaseUrl;
 
     @Option(names = "--accept-data-loss", description = "Recover. Without it, only show what may be lost.")
     boolean isLossAccepted;
@@ -60,6 +66,14 @@ final class StoreRecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        checkArgument(
+                addresses.isEmpty() != (databaseUrl == null),
+                "give either --address with the store nodes or --store with a PostgreSQL URL");
+        if (databaseUrl != null) {
+            checkArgument(!hasOutdatedCopies, "--outdated-copies applies only to --address");
+            DatabaseRecovery.recoverDatabase(DatabaseUrl.parse(databaseUrl), isLossAccepted);
+            return 0;
+        }
         StoreAdmin admin = tls.createStoreAdmin();
 
         ClusterDescription cluster = describeReplicaSet(admin);

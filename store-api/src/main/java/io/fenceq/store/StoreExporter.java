@@ -7,7 +7,7 @@ import java.io.IOException;
  * see different states. Methods block.
  */
 public interface StoreExporter extends AutoCloseable {
-    /** A chunk ends with the row that reaches this size. */
+    /** A chunk has about this size, or one larger row. */
     int CHUNK_BYTES = 4 << 20;
 
     interface ChunkConsumer {

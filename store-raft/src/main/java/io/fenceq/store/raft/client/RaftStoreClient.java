@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.client;
 
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -121,7 +124,7 @@ public final class RaftStoreClient implements Store {
                 eventLoop);
     }
 
-    private RaftStoreClient(
+    RaftStoreClient(
             EventLoop eventLoop,
             TransportSecurity security,
             ClusterDescription cluster,
@@ -207,6 +210,26 @@ public final class RaftStoreClient implements Store {
         router.close();
         pendingById.values().forEach(request -> request.frame.release());
         pendingById.clear();
+    }
+
+    /** Sends another kind of request to the leader, with the retries of a read. At the timeout the result is an {@link IOException}. */
+    <T> CompletableFuture<T> sendRequest(byte type, int group, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+        var kind = new PendingRequest.Kind<Optional<T>>(
+                type, body -> List.of(Optional.of(decoder.apply(body))), Optional.empty());
+        ByteBuf frame = startRequest(kind, group, EXPECTED_OPERATION_BYTES);
+        encoder.accept(frame);
+        var result = new CompletableFuture<T>();
+        submitRequest(new PendingRequest<>(kind, group, 1, frame, results -> results.get(0)
+                .ifPresentOrElse(
+                        result::complete,
+                        () -> result.completeExceptionally(
+                                new IOException("no leader of store group " + group + " answers")))));
+        return result;
+    }
+
+    /** Sends {@code frame} to every connected replica. */
+    void broadcastFrame(ByteBuf frame) {
+        router.broadcastFrame(frame);
     }
 
     private ByteBuf startRequest(PendingRequest.Kind<?> kind, int group, int expectedBytes) {

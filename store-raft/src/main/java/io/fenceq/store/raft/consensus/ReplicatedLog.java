@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus;
 
+import java.util.Optional;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public interface ReplicatedLog<R> {
     boolean canServeReads();
 
     CatchUpStatus getCatchUpStatus();
+
+    /** Returns nothing until the replica has started. */
+    Optional<CommittedLog> findCommittedLog();
 
     /** Runs {@code listener}, on the group's event loop, after each change of {@link #isLeader} or {@link #getLeaderName}. */
     void addLeadershipListener(Runnable listener);

@@ -50,6 +50,30 @@ public final class Messages {
     /** Request: a group index (4 bytes), an export ID (8), a shard (4) and the first key. The reply is an ExportChunk. */
     public static final byte READ_EXPORT = 11;
 
+    /** Request to a leader: a group index (4 bytes), a shard (4), a minimal log index (8) and a cursor. The reply is a {@link StreamChunk}. */
+    public static final byte READ_ROWS = 31;
+
+    /**
+     * Request to a leader: a group index (4 bytes), the term (8) and index (8) of the last entry that was read, the highest index to
+     * read (8), and the shards as a bit set. The reply is {@link LoggedOperations}.
+     */
+    public static final byte READ_COMMITS = 32;
+
+    /** Request to any replica, without a reply: a group index (4 bytes), a reader ID (8), and the log index (8) from which to keep entries. */
+    public static final byte RETAIN_COMMITS = 33;
+
+    /**
+     * Request to a leader: a group index (4 bytes). It defers the group's writes until {@link #FINISH_CUT}, for at most 20 ms. The reply
+     * is the ID of that pause (8 bytes), or 0 if another one lasts.
+     */
+    public static final byte START_CUT = 34;
+
+    /**
+     * Request to a leader: a group index (4 bytes) and a pause ID (8). The reply is the term (8 bytes) and index (8) of the last
+     * committed entry, or zeros if the pause had ended.
+     */
+    public static final byte FINISH_CUT = 35;
+
     /** Lets the groups continue after a loss. Requires the recovery lock. The request and the reply are empty. */
     public static final byte ACCEPT_DATA_LOSS = 12;
 

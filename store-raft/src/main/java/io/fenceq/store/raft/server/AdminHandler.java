@@ -99,7 +99,7 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
         }
     }
 
-    private static LoggingEventBuilder startAuditRecord(
+    static LoggingEventBuilder startAuditRecord(
             Connection connection, String operation, @Nullable Throwable failure) {
         return AUDIT_LOG
                 .atInfo()
@@ -132,7 +132,7 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
-    private static <T> void replyWhenDone(
+    static <T> void replyWhenDone(
             Connection connection, long requestId, CompletableFuture<T> outcome, BiConsumer<T, ByteBuf> encoder) {
         outcome.whenComplete((result, failure) -> {
             if (failure == null) {

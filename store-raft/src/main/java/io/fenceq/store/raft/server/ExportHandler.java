@@ -17,11 +17,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves the requests of a backup. An invalid request throws {@link IllegalArgumentException}. */
 record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses pauses) {
+    /** For the request of the snapshot. */
+    private static final long PAUSE_TIMEOUT_MILLIS = 1_000;
+
     CompletableFuture<Boolean> pauseWrites(ByteBuf request) {
         GroupReplica group = GroupReplica.readGroup(request, groups);
         long pauseId = request.readLong();
         if (!group.log().isLeader()) return CompletableFuture.failedFuture(new IOException("not the leader"));
-        if (pauseId != 0 && !pauses.startPause(group, pauseId))
+        if (pauseId != 0 && !pauses.startPause(group, pauseId, PAUSE_TIMEOUT_MILLIS))
             return CompletableFuture.failedFuture(new IOException("another backup is taking its snapshots"));
         return CompletableFuture.completedFuture(true);
     }
@@ -34,20 +37,7 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses paus
         if (pauseId != 0 && !pauses.isPaused(group, pauseId)) return createTimeoutFailure();
         CompletableFuture<Long> exportId =
                 host.getExports(groups.indexOf(group)).openExport();
-        CompletableFuture<Boolean> applied = new CompletableFuture<>();
-        ByteBuf command = Unpooled.buffer();
-        WriteCodec.encodeRequest(List.of(), command);
-        group.log().proposeCommand(command.nioBuffer(), new ProposalCallback<>() {
-            @Override
-            public void onApplied(List<WriteResult> results) {
-                applied.complete(true);
-            }
-
-            @Override
-            public void onFailed(ProposalFailure failure) {
-                applied.completeExceptionally(new IOException(failure.name()));
-            }
-        });
+        CompletableFuture<Boolean> applied = group.commitEmptyWrite();
         // A snapshot is taken between log entries, and a write that is proposed now could join the empty one's entry.
         return (pauseId == 0 ? applied : pauses.endPauseAfter(applied, group, pauseId))
                 .thenCompose(wasPaused -> wasPaused ? exportId : createTimeoutFailure());
@@ -58,13 +48,18 @@ record ExportHandler(StoreHost host, List<GroupReplica> groups, WritePauses paus
                 new IOException("the leaders did not take their snapshots before the pause of their writes timed out"));
     }
 
+    /** Consumes the rest of {@code request}. */
+    static byte[] readFirstKey(GroupReplica group, int shard, ByteBuf request) {
+        checkArgument(shard >= 0 && group.isShardOfGroup().test(shard), "shard %s is not in the group", shard);
+        checkArgument(request.readableBytes() <= Mutations.MAX_KEY_BYTES, "the first key is too long");
+        return ByteBufUtil.getBytes(request);
+    }
+
     CompletableFuture<ExportChunk> readChunk(ByteBuf request) {
         GroupReplica group = GroupReplica.readGroup(request, groups);
         long exportId = request.readLong();
         int shard = request.readInt();
-        checkArgument(shard >= 0 && group.isShardOfGroup().test(shard), "shard %s is not in the group", shard);
-        checkArgument(request.readableBytes() <= Mutations.MAX_KEY_BYTES, "the first key is too long");
-        byte[] fromKey = ByteBufUtil.getBytes(request);
+        byte[] fromKey = readFirstKey(group, shard, request);
         return CompletableFuture.completedFuture(groups.indexOf(group))
                 .thenCompose(index -> host.getExports(index).readChunk(exportId, shard, fromKey))
                 .thenApply(chunk -> chunk.orElseThrow(() ->

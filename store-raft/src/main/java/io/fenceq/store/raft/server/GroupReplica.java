@@ -1,5 +1,11 @@
 package io.fenceq.store.raft.server;
 
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import io.netty.buffer.Unpooled;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ProposalCallback;
+import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteResult;
@@ -43,6 +49,25 @@ public record GroupReplica(
         // The term changes on another thread; equal values on both sides of isLeader() belong to that leadership.
         long term = log.getTerm();
         return log.isLeader() && log.getTerm() == term ? term : NodeState.NOT_LEADER;
+    }
+
+    /** Completes once a write without operations is applied, which proves that this replica still led the group. */
+    CompletableFuture<Boolean> commitEmptyWrite() {
+        CompletableFuture<Boolean> applied = new CompletableFuture<>();
+        ByteBuf command = Unpooled.buffer();
+        WriteCodec.encodeRequest(List.of(), command);
+        log.proposeCommand(command.nioBuffer(), new ProposalCallback<>() {
+            @Override
+            public void onApplied(List<WriteResult> results) {
+                applied.complete(true);
+            }
+
+            @Override
+            public void onFailed(ProposalFailure failure) {
+                applied.completeExceptionally(new IOException(failure.name()));
+            }
+        });
+        return applied;
     }
 
     GroupStatus createStatus(List<String> replicaNames, @Nullable String majorityLoss) {

@@ -41,6 +41,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private final List<GroupReplica> groups;
     private final WriteHandler writeHandler;
     private final AdminHandler adminHandler;
+    private final StreamHandler streamHandler;
     private final ReadHandler readHandler = new ReadHandler();
     private final MembershipService membership = new MembershipService(getNowMillis());
     private final Set<Connection> connections = new HashSet<>();
@@ -62,6 +63,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         var pauses = new WritePauses(eventLoop);
         writeHandler = new WriteHandler(eventLoop, writeTimeouts, pauses);
         adminHandler = new AdminHandler(host, groups, new ExportHandler(host, groups, pauses));
+        streamHandler = new StreamHandler(host, groups, pauses);
         state = readState();
         groups.forEach(group -> group.log().addLeadershipListener(this::scheduleRefresh));
         timers = List.of(
@@ -84,6 +86,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     public void close() {
         timers.forEach(timer -> timer.cancel(false));
         readHandler.close();
+        streamHandler.close();
     }
 
     private void scheduleRefresh() {
@@ -168,6 +171,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private final class ClientListener implements ConnectionListener {
         private @Nullable ClientRelay relay;
         private @Nullable String memberName;
+        private boolean isStreamAudited;
 
         /** {@code Long.MAX_VALUE} between frames. */
         private long frameStartMillis = Long.MAX_VALUE;
@@ -237,6 +241,17 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                     memberName = heartbeat.member().name();
                     membership.handleHeartbeat(new RemoteSubscriber(connection), requestId, heartbeat, getNowMillis());
                     schedulePublish();
+                }
+                case Messages.READ_ROWS,
+                        Messages.READ_COMMITS,
+                        Messages.RETAIN_COMMITS,
+                        Messages.START_CUT,
+                        Messages.FINISH_CUT -> {
+                    GroupReplica group = readGroup(connection, body);
+                    if (!isStreamAudited)
+                        AdminHandler.startAuditRecord(connection, "streamData", null).log("Operator action");
+                    isStreamAudited = true;
+                    streamHandler.handleRequest(connection, type, requestId, group, body);
                 }
                 case Messages.PING -> sendState(connection);
                 case Messages.OPEN_RELAY -> {

@@ -12,13 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**
- * Defers a leader's new writes while a backup fixes the snapshots of all groups, so that no snapshot has a write that follows
- * from one which another snapshot lacks. Runs on the server's event loop.
+ * Defers a leader's new writes while a backup fixes a snapshot or log position of each group, so that none has a write that follows
+ * from one which another lacks. Runs on the server's event loop.
  */
 final class WritePauses {
-    /** For the request of the snapshot. */
-    private static final long TIMEOUT_MILLIS = 1_000;
-
     private static final long COMMIT_TIMEOUT_MILLIS = 10_000;
 
     private record Pause(long id, long leaderTerm, List<Runnable> deferredWrites, Future<?> timeout) {}
@@ -31,9 +28,9 @@ final class WritePauses {
     }
 
     /** Returns false if another backup has paused {@code group}. */
-    boolean startPause(GroupReplica group, long pauseId) {
+    boolean startPause(GroupReplica group, long pauseId, long timeoutMillis) {
         if (pausesByGroup.containsKey(group)) return false;
-        Future<?> timeout = eventLoop.schedule(() -> endPause(group, pauseId), TIMEOUT_MILLIS, MILLISECONDS);
+        Future<?> timeout = eventLoop.schedule(() -> endPause(group, pauseId), timeoutMillis, MILLISECONDS);
         pausesByGroup.put(group, new Pause(pauseId, group.getLeaderTerm(), new ArrayList<>(), timeout));
         return true;
     }
@@ -44,7 +41,7 @@ final class WritePauses {
         return pause != null && pause.id() == pauseId && pause.leaderTerm() == group.getLeaderTerm();
     }
 
-    private void endPause(GroupReplica group, long pauseId) {
+    void endPause(GroupReplica group, long pauseId) {
         Pause pause = pausesByGroup.get(group);
         if (pause == null || pause.id() != pauseId) return;
         pausesByGroup.remove(group);

@@ -190,7 +190,7 @@ final class GroupState implements AutoCloseable {
         }
         appliedIndex = index;
         queue.finishEntry(index);
-        exports.startRequestedExport(this::takeSnapshot);
+        exports.startRequestedExport(this::takeSnapshot, position.lastEntry());
         if (queue.isActiveBufferFull()) {
             var unused = queueRange(); // A failure is recorded in tasks.
             queue.switchBuffers();

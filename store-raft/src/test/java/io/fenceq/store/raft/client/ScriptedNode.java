@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.client;
 
+import java.util.Optional;
+import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.StoreLayout;
@@ -140,6 +142,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     @Override
     public boolean canServeReads() {
         return true;
+    }
+
+    @Override
+    public Optional<CommittedLog> findCommittedLog() {
+        return Optional.empty();
     }
 
     @Override

@@ -69,6 +69,10 @@ public final class CatchUp {
         if (!server.isHoldingLog() && !copier.isCopying()) retention.startSnapshotIfDue(own.getAppliedIndex());
     }
 
+    public void holdLogForReader(long readerId, long index) {
+        retention.holdLogForReader(readerId, index);
+    }
+
     private void updateStatus() {
         boolean hasFallenBehind = status.isCaughtUp() && !lagMonitor.isCaughtUp();
         long finishedBytes = hasFallenBehind ? 0 : status.checkpointBytes();

@@ -16,7 +16,8 @@ import java.util.Map;
  *
  * <p>Every replica, because any can become the leader, keeps the log that another still needs, until the log after that
  * position reaches a limit. The limit is a base, plus what a replica that copies a checkpoint asks for in its {@link
- * LogHold}. Only a long silence ends that extra, so a slow or restarted replica keeps its progress.
+ * LogHold}. Only a long silence ends that extra, so a slow or restarted replica keeps its progress. A reader
+ * of the shard stream holds the log up to the base, until it has been silent for as long.
  */
 public final class LogRetention {
     /** Takes a snapshot at the applied index. */
@@ -27,11 +28,18 @@ public final class LogRetention {
     /** After this silence, a replica's checkpoint and extra log are freed, also if little is written. */
     static final int PEER_TIMEOUT_TICKS = 600_000 / Ticks.TICK_MILLIS;
 
+    /** Further readers get no hold. */
+    private static final int MAX_READER_COUNT = 4096;
+
+    private record ReaderHold(LogHold hold, long expiryTick) {}
+
     private final LogView log;
     private final CatchUpLimits limits;
     private final SnapshotTaker snapshotTaker;
     private final Map<String, LogHold> holdsByPeer = new HashMap<>();
     private final Map<String, Integer> silentTicksByPeer = new HashMap<>();
+    private final Map<Long, ReaderHold> holdsByReaderId = new HashMap<>();
+    private long tickCount;
 
     /** Entries through this index are gone, or will be when the running snapshot ends. */
     private long truncatedIndex;
@@ -71,6 +79,8 @@ public final class LogRetention {
 
     /** Call it at every tick. */
     void recordStatuses(Map<String, GroupStatus> statusByPeer) {
+        tickCount++;
+        holdsByReaderId.values().removeIf(reader -> reader.expiryTick() <= tickCount);
         statusByPeer.forEach(this::recordStatus);
         holdsByPeer.replaceAll((name, hold) -> silentTicksByPeer.merge(name, 1, Integer::sum) == PEER_TIMEOUT_TICKS
                 ? hold.toBuilder().clearExtraBytes().build()
@@ -98,6 +108,12 @@ public final class LogRetention {
         if (!continuesFrom(index) || term != request.getTerm()) return false;
         recordHold(peerName, request.getHold());
         return true;
+    }
+
+    void holdLogForReader(long readerId, long index) {
+        if (holdsByReaderId.size() == MAX_READER_COUNT && !holdsByReaderId.containsKey(readerId)) return;
+        holdsByReaderId.put(
+                readerId, new ReaderHold(LogHold.newBuilder().setIndex(index).build(), tickCount + PEER_TIMEOUT_TICKS));
     }
 
     /** Returns the extra of the peer's hold if it starts at {@code index}, and otherwise 0. */
@@ -136,7 +152,8 @@ public final class LogRetention {
         if (!isSnapshotRunning
                 && appliedIndex > log.getSnapshotIndex()
                 && isSnapshotDue()
-                && holdsByPeer.values().stream().noneMatch(this::preventsSnapshot)) {
+                && holdsByPeer.values().stream().noneMatch(this::preventsSnapshot)
+                && holdsByReaderId.values().stream().map(ReaderHold::hold).noneMatch(this::preventsSnapshot)) {
             startSnapshot(appliedIndex);
         }
     }

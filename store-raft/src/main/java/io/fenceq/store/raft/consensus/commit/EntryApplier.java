@@ -62,7 +62,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         try {
             while (entries.hasNext()) {
                 recordCommittedEntry(Positions.of(entries.getTerm(), entries.getIndex()));
-                applyEntry(entries.getIndex(), entries.getData().duplicate(), entries.done());
+                applyEntry(entries.getIndex(), entries.getData(), entries.done());
                 appliedIndex = entries.getIndex();
                 entries.next();
             }
@@ -98,7 +98,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         if (index <= stateMachine.getAppliedIndex()) {
             return;
         }
-        byte type = entry.get();
+        byte type = entry.get(entry.position());
         switch (type) {
             case ProposalBatcher.COMMANDS_ENTRY -> applyCommands(index, entry, done);
             case ProposalBatcher.CHECKSUM_ENTRY -> startChecksum(index, done);
@@ -110,10 +110,8 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         @SuppressWarnings("unchecked") // Only this group's batcher creates batches.
         ProposalBatcher<R>.Batch batch =
                 done instanceof ProposalBatcher<?>.Batch ? (ProposalBatcher<R>.Batch) done : null;
-        while (entry.hasRemaining()) {
-            int length = entry.getInt();
-            R result = stateMachine.applyCommand(entry.slice(entry.position(), length));
-            entry.position(entry.position() + length);
+        for (ByteBuffer command : ProposalBatcher.listCommands(entry)) {
+            R result = stateMachine.applyCommand(command);
             if (batch != null) {
                 batch.addResult(result);
             }

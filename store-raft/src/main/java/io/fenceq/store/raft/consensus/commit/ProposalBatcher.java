@@ -59,6 +59,18 @@ public final class ProposalBatcher<R> {
         interval = new EntryInterval(context.options().groupCount(), System.nanoTime());
     }
 
+    /** Returns the commands of {@code entry}, without changing its position. An entry of another type has none. */
+    public static List<ByteBuffer> listCommands(ByteBuffer entry) {
+        List<ByteBuffer> commands = new ArrayList<>();
+        if (entry.get(entry.position()) != COMMANDS_ENTRY) return commands;
+        for (int offset = entry.position() + 1; offset < entry.limit(); ) {
+            int length = entry.getInt(offset);
+            commands.add(entry.slice(offset + Integer.BYTES, length));
+            offset += Integer.BYTES + length;
+        }
+        return commands;
+    }
+
     public void addProposal(ByteBuffer command, ProposalCallback<R> callback) {
         if (!leadership.isLeader() || waitingBytes + command.remaining() > MAX_WAITING_BYTES) {
             ProposalFailure failure = leadership.isLeader() ? ProposalFailure.OVERLOADED : ProposalFailure.NOT_LEADER;

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.consensus.host;
 
+import java.util.Optional;
+import io.fenceq.store.raft.consensus.CommittedLog;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.Task;
@@ -362,6 +364,16 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     @Override
     public CatchUpStatus getCatchUpStatus() {
         return isHalted ? CatchUpStatus.BEHIND : catchUpStatus;
+    }
+
+    @Override
+    public Optional<CommittedLog> findCommittedLog() {
+        return Optional.ofNullable(running)
+                .map(current -> new StoredCommittedLog(
+                        files.getStorage(),
+                        leadership,
+                        (readerId, index) ->
+                                context.runOnEventLoop(() -> current.catchUp().holdLogForReader(readerId, index))));
     }
 
     @Override

@@ -162,7 +162,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     }
 
     /** The term is 0 if neither the log nor the snapshot has it. */
-    private Position getEntryPosition(long index) {
+    public Position getEntryPosition(long index) {
         return Positions.of(index == getSnapshotIndex() ? snapshot.getLastIncludedTerm() : log.getTerm(index), index);
     }
 

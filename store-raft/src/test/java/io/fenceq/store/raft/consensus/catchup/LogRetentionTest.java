@@ -45,6 +45,23 @@ final class LogRetentionTest {
     }
 
     @Test
+    void keepsTheBaseLimitForAReader() {
+        retention.holdLogForReader(1, 5);
+        appendThrough(44);
+        assertTrue(log.canSendEntriesAfter(5));
+        appendThrough(45);
+        assertFalse(log.canSendEntriesAfter(5));
+    }
+
+    @Test
+    void forgetsASilentReader() {
+        retention.holdLogForReader(1, 5);
+        for (int tick = 0; tick < LogRetention.PEER_TIMEOUT_TICKS; tick++) retention.recordStatuses(Map.of());
+        appendThrough(25);
+        assertFalse(log.canSendEntriesAfter(5));
+    }
+
+    @Test
     void refusesToHoldAnEntryOfAnotherTerm() {
         appendThrough(8);
         HoldLogRequest.Builder request =

@@ -1,0 +1,65 @@
+package io.fenceq.store.testing;
+
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The lease and all rows of one shard, for comparisons of a source with its copy. */
+public final class ShardModel implements Mutations.Visitor {
+    @SuppressWarnings("ArrayRecordComponent") // Compared as text.
+    record Row(byte[] value, long expiresAtMillis) {}
+
+    final NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    private LeaseRecord lease = LeaseRecord.INITIAL;
+
+    public WriteResult applyOperation(WriteOperation operation) {
+        LeaseRules.Decision decision = LeaseRules.decideWrite(lease, operation);
+        lease = decision.lease();
+        if (decision.appliesMutations())
+            ((WriteOperation.Commit) operation).mutations().forEach(this);
+        return decision.result();
+    }
+
+    public LeaseRecord getLease() {
+        return lease;
+    }
+
+    public ShardModel copyShard() {
+        var copy = new ShardModel();
+        copy.lease = lease;
+        copy.rowsByKey.putAll(rowsByKey);
+        return copy;
+    }
+
+    /** Describes the rows that exist at {@code shardTimeMillis}, by their keys in hexadecimal. */
+    public Map<String, String> describeRows(long shardTimeMillis) {
+        Map<String, String> descriptions = new TreeMap<>();
+        rowsByKey.forEach((key, row) -> {
+            if (!LeaseRules.isExpired(row.expiresAtMillis(), shardTimeMillis))
+                descriptions.put(
+                        HexFormat.of().formatHex(key), Arrays.hashCode(row.value()) + " until " + row.expiresAtMillis());
+        });
+        return descriptions;
+    }
+
+    public Map<String, String> describeRows() {
+        return describeRows(lease.shardTimeMillis());
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value, long expiresAtMillis) {
+        rowsByKey.put(key, new Row(value, expiresAtMillis));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        rowsByKey.remove(key);
+    }
+}

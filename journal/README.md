@@ -11,6 +11,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [A repair by filter that meets its own effects](repair-by-filter.md) | Paging through an index that the repair changes |
 | [Steps, scheduled tasks and wall-clock timers](steps-and-schedules.md) | Follow-ups that keep their position, and tasks that wait without one |
 | [Backup and restore](backup.md) | One file for both stores, and no reused fencing token |
+| [The shard stream](shard-stream.md) | Rows from shared snapshots, and commits from the Raft log |
 | [Upgrades with a full stop](full-stop-upgrades.md) | Why nodes have no code for older peers |
 
 | The broker | Subject |

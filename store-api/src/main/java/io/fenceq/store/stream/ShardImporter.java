@@ -114,7 +114,8 @@ public final class ShardImporter {
     }
 
     private void acquireTarget() throws IOException, InterruptedException {
-        LeaseRecord previous = ((WriteResult.Fenced) target.write(WriteOperation.createLeaseProbe(targetShard))).lease();
+        LeaseRecord previous =
+                ((WriteResult.Fenced) target.write(WriteOperation.createLeaseProbe(targetShard))).lease();
         if (previous.tenureEpoch() > 0 && !previous.ownerName().equals(OWNER_NAME))
             throw new IOException("target shard " + targetShard + " has been used by " + previous.ownerName());
         WriteResult result =
@@ -171,7 +172,9 @@ public final class ShardImporter {
     private void retainCommits() {
         long readerId = (long) shard << Integer.SIZE | targetShard;
         source.retainCommits(
-                readerId, source.getLayout().getGroup(shard), getProgress().log().index());
+                readerId,
+                source.getLayout().getGroup(shard),
+                getProgress().log().index());
     }
 
     private void throttleRows(long pageNanos) throws IOException, InterruptedException {

@@ -121,7 +121,8 @@ final class ShardStreamTest {
                     }
                     return true;
                 });
-                for (int cutCount = 0; cutCount < 100 || positions.get(1).getLease(1).lastSequence() < 100; ) {
+                for (int cutCount = 0;
+                        cutCount < 100 || positions.get(1).getLease(1).lastSequence() < 100; ) {
                     Optional<List<LogPosition>> cut = stream.takeCut();
                     if (cut.isEmpty()) continue;
                     cutCount++;

@@ -50,7 +50,9 @@ public final class InMemoryShardStream implements ShardStream {
         layout = new StoreLayout(
                 seed,
                 groupCount,
-                IntStream.range(0, shardCount).mapToObj(shard -> shard % groupCount).toList());
+                IntStream.range(0, shardCount)
+                        .mapToObj(shard -> shard % groupCount)
+                        .toList());
         for (int shard = 0; shard < shardCount; shard++) shards.add(new ShardModel());
         for (int group = 0; group < groupCount; group++) logs.add(new Log());
     }
@@ -71,8 +73,8 @@ public final class InMemoryShardStream implements ShardStream {
     /** Drops all entries but the last {@code keptCount} of each log, and those that a reader has retained. */
     public void truncateLogs(int keptCount) {
         for (Log log : logs) {
-            long firstIndex =
-                    log.retainedIndexesByReaderId.values().stream().reduce((long) log.entries.size() - keptCount, Math::min);
+            long firstIndex = log.retainedIndexesByReaderId.values().stream()
+                    .reduce((long) log.entries.size() - keptCount, Math::min);
             log.firstIndex = Math.max(log.firstIndex, firstIndex);
         }
     }

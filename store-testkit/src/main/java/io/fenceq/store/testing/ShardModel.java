@@ -44,7 +44,8 @@ public final class ShardModel implements Mutations.Visitor {
         rowsByKey.forEach((key, row) -> {
             if (!LeaseRules.isExpired(row.expiresAtMillis(), shardTimeMillis))
                 descriptions.put(
-                        HexFormat.of().formatHex(key), Arrays.hashCode(row.value()) + " until " + row.expiresAtMillis());
+                        HexFormat.of().formatHex(key),
+                        Arrays.hashCode(row.value()) + " until " + row.expiresAtMillis());
         });
         return descriptions;
     }

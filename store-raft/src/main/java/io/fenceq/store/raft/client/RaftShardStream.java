@@ -53,10 +53,12 @@ public final class RaftShardStream implements ShardStream {
         EventLoop eventLoop = EventLoops.createEventLoop("fenceq-stream");
         try {
             List<ClusterDescription> sets = StoreAdmin.retryCall(
-                    CONNECT_TIMEOUT, new ClusterDiscovery(eventLoop, security, seedAddresses, clientName)::describeSets);
+                    CONNECT_TIMEOUT,
+                    new ClusterDiscovery(eventLoop, security, seedAddresses, clientName)::describeSets);
             List<RaftStoreClient> clients = CompletableFuture.supplyAsync(
                             () -> sets.stream()
-                                    .map(set -> new RaftStoreClient(eventLoop, security, set, seedAddresses, clientName))
+                                    .map(set ->
+                                            new RaftStoreClient(eventLoop, security, set, seedAddresses, clientName))
                                     .toList(),
                             eventLoop)
                     .join();
@@ -139,10 +141,11 @@ public final class RaftShardStream implements ShardStream {
 
     @Override
     public Optional<List<LogPosition>> takeCut() throws InterruptedException {
-        // No group is paused unless all leaders answer. The steps follow each other on the event loop, without a hand-off.
+        // No group is paused unless all leaders answer. The steps follow each other on the event loop, without a
+        // hand-off.
         var cut = callLeaders(group -> group.sendRequest(Messages.FINISH_CUT, body -> body.writeLong(0), body -> true))
-                .thenCompose(
-                        unused -> callLeaders(group -> group.sendRequest(Messages.START_CUT, body -> {}, ByteBuf::readLong)))
+                .thenCompose(unused ->
+                        callLeaders(group -> group.sendRequest(Messages.START_CUT, body -> {}, ByteBuf::readLong)))
                 .thenCompose(pauseIds -> callLeaders(group -> group.sendRequest(
                         Messages.FINISH_CUT,
                         body -> body.writeLong(pauseIds.get(groups.indexOf(group))),
@@ -170,8 +173,10 @@ public final class RaftShardStream implements ShardStream {
                 sets.stream().map(ClusterDescription::layout).toList());
         List<WriteOperation> probe = List.of(WriteOperation.createLeaseProbe(ReplicaSet.IDENTITY_SHARD));
         for (ClusterDescription set : sets) {
-            WriteResult result = groups.get(set.replicaSet().index() * set.layout().groupCount())
-                    .callLeader(Messages.WRITE, body -> WriteCodec.encodeRequest(probe, body), WriteCodec::decodeResults)
+            WriteResult result = groups.get(
+                            set.replicaSet().index() * set.layout().groupCount())
+                    .callLeader(
+                            Messages.WRITE, body -> WriteCodec.encodeRequest(probe, body), WriteCodec::decodeResults)
                     .get(0);
             if (!(result instanceof WriteResult.Fenced fenced))
                 throw new IOException("replica set " + set.replicaSet() + " did not answer");

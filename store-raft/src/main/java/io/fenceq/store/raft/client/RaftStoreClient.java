@@ -1,8 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import java.io.IOException;
-import java.util.Optional;
-import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -26,14 +23,17 @@ import io.fenceq.transport.Purpose;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -213,17 +213,23 @@ public final class RaftStoreClient implements Store {
     }
 
     /** Sends another kind of request to the leader, with the retries of a read. At the timeout the result is an {@link IOException}. */
-    <T> CompletableFuture<T> sendRequest(byte type, int group, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+    <T> CompletableFuture<T> sendRequest(
+            byte type, int group, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
         var kind = new PendingRequest.Kind<Optional<T>>(
                 type, body -> List.of(Optional.of(decoder.apply(body))), Optional.empty());
         ByteBuf frame = startRequest(kind, group, EXPECTED_OPERATION_BYTES);
         encoder.accept(frame);
         var result = new CompletableFuture<T>();
-        submitRequest(new PendingRequest<>(kind, group, 1, frame, results -> results.get(0)
-                .ifPresentOrElse(
-                        result::complete,
-                        () -> result.completeExceptionally(
-                                new IOException("no leader of store group " + group + " answers")))));
+        submitRequest(new PendingRequest<>(
+                kind,
+                group,
+                1,
+                frame,
+                results -> results.get(0)
+                        .ifPresentOrElse(
+                                result::complete,
+                                () -> result.completeExceptionally(
+                                        new IOException("no leader of store group " + group + " answers")))));
         return result;
     }
 

@@ -1,7 +1,7 @@
 package io.fenceq.store.raft.consensus;
 
-import java.util.Optional;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -99,8 +99,7 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
         }
     }
 
-    static LoggingEventBuilder startAuditRecord(
-            Connection connection, String operation, @Nullable Throwable failure) {
+    static LoggingEventBuilder startAuditRecord(Connection connection, String operation, @Nullable Throwable failure) {
         return AUDIT_LOG
                 .atInfo()
                 .addKeyValue("operation", operation)

@@ -3,14 +3,9 @@ package io.fenceq.store.raft.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.store.Mutations;
-import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.codec.WriteCodec;
-import io.fenceq.store.raft.consensus.ProposalCallback;
-import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,19 +1,19 @@
 package io.fenceq.store.raft.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import io.netty.buffer.Unpooled;
-import io.fenceq.store.raft.codec.WriteCodec;
-import io.fenceq.store.raft.consensus.ProposalCallback;
-import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.ProposalCallback;
+import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.store.raft.rpc.NodeStatus.GroupStatus;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

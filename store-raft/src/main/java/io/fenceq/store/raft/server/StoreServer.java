@@ -249,7 +249,8 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                         Messages.FINISH_CUT -> {
                     GroupReplica group = readGroup(connection, body);
                     if (!isStreamAudited)
-                        AdminHandler.startAuditRecord(connection, "streamData", null).log("Operator action");
+                        AdminHandler.startAuditRecord(connection, "streamData", null)
+                                .log("Operator action");
                     isStreamAudited = true;
                     streamHandler.handleRequest(connection, type, requestId, group, body);
                 }

@@ -3,7 +3,6 @@ package io.fenceq.store.raft.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.CommittedLog;

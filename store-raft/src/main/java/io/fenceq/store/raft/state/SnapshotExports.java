@@ -1,15 +1,14 @@
 package io.fenceq.store.raft.state;
 
-import java.util.function.ToLongFunction;
-import io.fenceq.store.raft.consensus.ConsensusProto.Position;
-import io.fenceq.store.raft.rpc.StreamChunk;
-import io.fenceq.store.stream.ShardStream;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.StoreExporter;
+import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.rpc.ExportChunk;
+import io.fenceq.store.raft.rpc.StreamChunk;
+import io.fenceq.store.stream.ShardStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -57,9 +57,9 @@ public final class SnapshotExports {
                 .build();
         tasks.startLoop("export-clean-up", CLEAN_UP_INTERVAL, () -> {
             var unused = tasks.runTask(thread, () -> {
-exportsById.cleanUp();
-releaseOldStreamSnapshot();
-});
+                exportsById.cleanUp();
+                releaseOldStreamSnapshot();
+            });
             return CLEAN_UP_INTERVAL;
         });
     }
@@ -73,7 +73,9 @@ releaseOldStreamSnapshot();
     public CompletableFuture<Optional<ExportChunk>> readChunk(long exportId, int shard, byte[] fromKey) {
         return tasks.callTask(thread, () -> {
             RowSnapshot export = exportsById.getIfPresent(exportId);
-            return export == null ? Optional.empty() : Optional.of(readChunk(export, shard, fromKey, StoreExporter.CHUNK_BYTES));
+            return export == null
+                    ? Optional.empty()
+                    : Optional.of(readChunk(export, shard, fromKey, StoreExporter.CHUNK_BYTES));
         });
     }
 

@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import java.util.Optional;
-import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.StoreLayout;
@@ -11,6 +9,7 @@ import io.fenceq.store.memory.InMemoryState;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
@@ -30,6 +29,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;

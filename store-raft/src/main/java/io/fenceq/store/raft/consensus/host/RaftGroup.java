@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.consensus.host;
 
-import java.util.Optional;
-import io.fenceq.store.raft.consensus.CommittedLog;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.Task;
@@ -11,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.consensus.ChecksumReport;
+import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumRequest;
@@ -55,6 +54,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.consensus.host;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,10 +8,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.stream.StreamGapException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,7 +63,7 @@ final class CommittedLogTest {
                 Disk.deleteDirectory(cluster.getDataDirectory(name));
             }
             for (String name : TestCluster.NAMES) cluster.startReplica(name);
-            cluster.acceptLoss(TestCluster.NAMES);
+            cluster.acceptLoss(TestCluster.getOtherNames(survivor));
             for (int i = 0; i < 10; i++) cluster.commitCommands(1, 100);
             var gap = assertThrows(StreamGapException.class, () -> countCommandsAfter(cluster, lostEntry));
             assertTrue(gap.toString().contains("has lost log entry"), gap::toString);

@@ -6,6 +6,6 @@
 
 **Cause.** The node had the name of an initial member, so it waited to see all members intact, which only a current member can.
 
-**Fix.** Open. A node that is not among the known members should not wait for the initialization.
+**Fix.** A node whose survey shows that it is not a member saves that it [was added](removed-name-at-another-address.md), and does not wait.
 
-**Test.** None.
+**Test.** `MemberChangesTest.confirmsTheInitializationAtAJoiningNodeWithARemovedName`.

@@ -121,10 +121,9 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
         this.files = new ReplicaFiles(context, stateMachine);
         this.network = new PeerNetwork(context, files::getDurableProgress, this::handleRequest, new PeerLiveness());
-        String address = requireNonNull(context.options().peers().get(context.getNodeName()));
         this.io = new EventLoopIo(context, network);
         this.generations = GenerationFile.loadGenerations(context, io, this::exchangeStatuses);
-        this.poller = new StatusPoller(network, address, generations::getSavedPair, this::advanceRecovery);
+        this.poller = new StatusPoller(network, this::createStatusRequest, this::advanceRecovery);
         this.recovery = new Recovery(
                 context.group(),
                 context.getNodeName(),
@@ -193,6 +192,14 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         step.runOrReport("Starting group " + context.group(), context.onFatalError());
     }
 
+    private StatusRequest createStatusRequest(String peerName) {
+        return StatusRequest.newBuilder()
+                .setAddress(requireNonNull(context.options().peers().get(context.getNodeName())))
+                .setIsAddedNode(context.identity().isAddedNode())
+                .setGenerations(generations.getSavedPair(peerName))
+                .build();
+    }
+
     private StatusResponse createStatusFor(Peer requester) {
         return context.identity()
                 .createStatus()
@@ -217,6 +224,8 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private void startNode(GroupStorage storage) {
         IoAction start = () -> {
+            if (!recovery.isIntact() && !getMembers().contains(context.getNodeName()))
+                context.identity().markAsAddedNode();
             RaftNode node = new RaftNode(context, storage, recovery, network);
             EntryApplier<R> applier = new EntryApplier<>(context, storage, stateMachine, leadership, checksums);
             // A group of one elects this node inside start(). The lock delays that news until running is set.
@@ -397,6 +406,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     boolean isInitializing() {
         return context.identity().isInitializationRequested()
                 && !hasSeenAllMembersIntact
+                && !context.identity().isAddedNode()
                 && context.identity().getInitialMembers().contains(context.getNodeName());
     }
 

@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.consensus.network;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
@@ -34,7 +35,13 @@ public final class Peer implements ConnectionListener {
     private final PeerNetwork network;
     private final String name;
     private final Map<Long, Consumer<Message>> callbacksByRequestId = new HashMap<>();
+    /** The address of the last open connection, or the initial one. */
     private volatile String address;
+    /** Until a connection opens, the attempts alternate between {@link #address} and this one. */
+    private @Nullable String alternativeAddress;
+    /** Null unless the last attempt to connect is pending or has failed. */
+    private @Nullable String attemptedAddress;
+
     private @Nullable String zone;
     private @Nullable Connection connection;
     private volatile boolean isConnected;
@@ -56,8 +63,8 @@ public final class Peer implements ConnectionListener {
         return name;
     }
 
-    void setAddress(String address) {
-        this.address = address;
+    void setAlternativeAddress(String newAddress) {
+        if (!newAddress.equals(address)) alternativeAddress = newAddress;
     }
 
     /** May be called on any thread. */
@@ -123,7 +130,9 @@ public final class Peer implements ConnectionListener {
         if (isSendingRequests()) ticksSinceRequest++;
         if (connection == null) {
             silentTicks = 0;
-            connection = network.connect(this);
+            attemptedAddress =
+                    alternativeAddress != null && address.equals(attemptedAddress) ? alternativeAddress : address;
+            connection = network.connect(this, attemptedAddress);
         } else if (silentTicks >= MAX_SILENT_TICKS) {
             connection.close();
         } else {
@@ -144,6 +153,9 @@ public final class Peer implements ConnectionListener {
 
     @Override
     public void onOpen(Connection openConnection) {
+        address = requireNonNull(attemptedAddress);
+        attemptedAddress = null;
+        alternativeAddress = null;
         if (closeReason != null) {
             LOG.info("Group {}: connected to {}", network.getGroup(), name);
         }
@@ -167,8 +179,15 @@ public final class Peer implements ConnectionListener {
 
     @Override
     public void onClose(Connection closedConnection, String reason) {
-        if (!reason.equals(closeReason) && !network.isClosed()) {
-            LOG.info("Group {}: no connection to {} at {}: {}", network.getGroup(), name, address, reason);
+        // Attempts at two addresses can fail for alternating reasons.
+        boolean isNewReason = closeReason == null || (alternativeAddress == null && !reason.equals(closeReason));
+        if (isNewReason && !network.isClosed()) {
+            LOG.info(
+                    "Group {}: no connection to {} at {}: {}",
+                    network.getGroup(),
+                    name,
+                    requireNonNullElse(attemptedAddress, address),
+                    reason);
         }
         connection = null;
         isConnected = false;

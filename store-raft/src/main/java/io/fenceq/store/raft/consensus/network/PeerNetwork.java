@@ -71,9 +71,9 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         this.progressSupplier = progressSupplier;
         this.handler = handler;
         this.listener = listener;
-        context.identity().getLearnedAddresses().forEach(this::recordAddress);
         context.options().peers().forEach((name, address) -> peersByName.put(name, new Peer(this, name, address)));
         peersByName.remove(context.getNodeName());
+        context.identity().getLearnedAddresses().forEach(this::recordAddress);
     }
 
     int getGroup() {
@@ -136,13 +136,13 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         context.runLater(() -> callback.accept(ErrorResponses.createError("Node " + peerName + " is unreachable")));
     }
 
-    Connection connect(Peer peer) {
+    Connection connect(Peer peer, String address) {
         Handshake handshake =
                 new Handshake(Purpose.RAFT, context.group(), context.identity().getClusterId(), context.getNodeName());
         return Connection.connect(
                 context.eventLoop(),
                 context.options().security(),
-                new Endpoint(peer.getName(), peer.getAddress()),
+                new Endpoint(peer.getName(), address),
                 handshake,
                 peer);
     }
@@ -194,7 +194,9 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         // Not at the handshake: a caller that expects another node at this address completes that too.
         Connection previous = inboundConnectionsByName.put(name, connection);
         if (previous != null && !previous.equals(connection)) previous.close();
-        if (request.message() instanceof StatusRequest status) {
+        // An initial member's own address can differ from the configured one on purpose, as behind a proxy.
+        if (request.message() instanceof StatusRequest status
+                && (status.getIsAddedNode() || !context.options().peers().containsKey(name))) {
             recordAddress(name, status.getAddress());
         }
         Peer sender = findPeer(name);
@@ -258,19 +260,17 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         Peer peer = requireNonNull(findPeer(peerName));
         peer.setZone(status.getZone());
         status.getMemberAddressesMap().forEach((name, address) -> {
-            if (findPeer(name) == null) recordAddress(name, address);
+            if (findPeer(name) == null || context.identity().isAddedNode()) recordAddress(name, address);
         });
     }
 
-    /** A configured address takes precedence over the one that a peer announces. */
+    /** A peer that is known at another address is tried at {@code address} when that one fails. */
     private void recordAddress(String name, String address) {
-        if (!context.options().peers().containsKey(name) && peersByName.size() < MAX_PEER_COUNT) {
-            NodeNames.checkName("node name", name);
-            Addresses.parseAddress(address);
-            peersByName
-                    .computeIfAbsent(name, key -> new Peer(this, name, address))
-                    .setAddress(address);
-        }
+        if (name.equals(context.getNodeName()) || (findPeer(name) == null && peersByName.size() >= MAX_PEER_COUNT))
+            return;
+        NodeNames.checkName("node name", name);
+        Addresses.parseAddress(address);
+        peersByName.computeIfAbsent(name, key -> new Peer(this, name, address)).setAlternativeAddress(address);
     }
 
     @Override

@@ -112,14 +112,23 @@ public final class NodeIdentity {
 
     /** Saves the addresses that the options lack, so that the node finds those members after a restart. */
     public synchronized void saveMemberAddresses(Map<String, String> addressByName) throws IOException {
-        Map<String, String> learned =
-                Maps.filterKeys(addressByName, name -> !options.peers().containsKey(name));
+        Map<String, String> learned = Maps.filterEntries(
+                addressByName, entry -> !options.peers().entrySet().contains(entry));
         if (!getLearnedAddresses().entrySet().containsAll(learned.entrySet())) {
             saveRecord(record.toBuilder()
                     .clearLearnedAddresses()
                     .putAllLearnedAddresses(learned)
                     .build());
         }
+    }
+
+    /** Returns whether this node has joined a running cluster of which it was not a member, whatever its name. */
+    public boolean isAddedNode() {
+        return record.getIsAddedNode();
+    }
+
+    public synchronized void markAsAddedNode() throws IOException {
+        if (!isAddedNode()) saveRecord(record.toBuilder().setIsAddedNode(true).build());
     }
 
     /** Returns why the nodes, as they last answered, cannot form a cluster, or null. */

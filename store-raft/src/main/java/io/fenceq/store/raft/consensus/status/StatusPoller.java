@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.consensus.status;
 
 import com.google.common.collect.Maps;
-import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
@@ -16,18 +15,15 @@ import java.util.function.Function;
 /** Asks each peer for its status at every tick, and keeps the last answer of those that are answering. */
 public final class StatusPoller {
     private final PeerLinks links;
-    private final String ownAddress;
-    private final Function<String, GenerationPair> generationSource;
+    private final Function<String, StatusRequest> requestFactory;
     private final Runnable onStatus;
     private final Map<String, StatusResponse> responsesByPeer = new TreeMap<>();
     private final Set<String> polledPeers = new HashSet<>();
     private long round;
 
-    public StatusPoller(
-            PeerLinks links, String ownAddress, Function<String, GenerationPair> generationSource, Runnable onStatus) {
+    public StatusPoller(PeerLinks links, Function<String, StatusRequest> requestFactory, Runnable onStatus) {
         this.links = links;
-        this.ownAddress = ownAddress;
-        this.generationSource = generationSource;
+        this.requestFactory = requestFactory;
         this.onStatus = onStatus;
     }
 
@@ -77,11 +73,7 @@ public final class StatusPoller {
         long requestRound = round;
         for (String name : links.getPeerNames()) {
             if (!polledPeers.add(name)) continue;
-            StatusRequest request = StatusRequest.newBuilder()
-                    .setAddress(ownAddress)
-                    .setGenerations(generationSource.apply(name))
-                    .build();
-            links.sendRequest(name, request, response -> {
+            links.sendRequest(name, requestFactory.apply(name), response -> {
                 polledPeers.remove(name);
                 if (response instanceof StatusResponse status && requestRound == round) {
                     responsesByPeer.put(name, status);

@@ -11,7 +11,6 @@ import com.google.common.collect.Sets;
 import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
-import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -227,25 +226,39 @@ final class MemberChangesTest {
         }
     }
 
-    @Test
-    void detectsARemovedNameAtAnotherAddress() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addsARemovedNameAtAnotherAddressThanTheMembersOptionsHave(boolean isChangeMissed) throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             moveReplica(cluster, "a", "d");
-            TestReplica replica = cluster.getReplica("b");
-            // The absent node z makes each of these changes fail.
-            waitUntilRefused("node a is not running", replica, Set.of("a", "z"), Set.of());
+            for (String name : List.of("b", "c", "d")) cluster.freezePeers(name);
+            if (isChangeMissed) cluster.crashReplica("c");
             Disk.deleteDirectory(cluster.getDataDirectory("a"));
             cluster.reassignAddress("a");
-            TestReplica joining = cluster.startReplica("a");
-            assertNever("a leads", () -> joining.getLog().isLeader());
-            KnownIssue.expectFailure(
-                    "node a is not running",
-                    () -> waitUntil("the change is refused", () -> {
-                        String failure =
-                                tryChange(replica, Set.of("a", "z"), Set.of()).orElseThrow();
-                        assertFalse(failure.contains("node a is not running"), failure);
-                        return failure.contains("is refused");
-                    }));
+            cluster.startReplica("a");
+            changeMembers(cluster.getReplica("b"), Set.of("a"), Set.of("d"));
+            cluster.crashReplica("d");
+            cluster.assertNothingLost();
+
+            List.of("a", "b").forEach(cluster::crashReplica);
+            if (!isChangeMissed) cluster.crashReplica("c");
+            for (String name : List.of("a", "c")) cluster.startReplica(name);
+            cluster.assertNothingLost();
+            assertEquals(
+                    cluster.getReplica("a").host.getAddressesByMemberName(),
+                    cluster.getReplica("c").host.getAddressesByMemberName());
+        }
+    }
+
+    @Test
+    void confirmsTheInitializationAtAJoiningNodeWithARemovedName() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            moveReplica(cluster, "a", "d");
+            Disk.deleteDirectory(cluster.getDataDirectory("a"));
+            ConsensusHost<?> joining = cluster.startReplica("a").host;
+            joining.initializeCluster();
+
+            waitUntil("a confirms the initialization", () -> joining.getClusterId() != 0 && !joining.isInitializing());
         }
     }
 

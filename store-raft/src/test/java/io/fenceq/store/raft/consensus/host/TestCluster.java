@@ -97,6 +97,11 @@ final class TestCluster implements AutoCloseable {
         peersByName.put(name, Maps.filterKeys(addressByName, peer -> peer.equals(name) || peerNames.contains(peer)));
     }
 
+    /** From now on {@code name} starts with the current addresses in its options. */
+    void freezePeers(String name) {
+        peersByName.put(name, Map.copyOf(addressByName));
+    }
+
     /** Replicas that start from now on reach each other through proxies. */
     void startProxies() throws IOException {
         Map<String, String> proxyAddressByName = new TreeMap<>();

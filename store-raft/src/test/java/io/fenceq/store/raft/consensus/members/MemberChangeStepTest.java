@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
-import io.fenceq.store.raft.consensus.ConsensusProto.GenerationPair;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
+import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.store.raft.consensus.status.PeerLinks;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
@@ -23,7 +23,7 @@ final class MemberChangeStepTest implements PeerLinks, MemberChanges.Leader {
 
     @Test
     void keepsALaggingReplicaThatTheMajorityNeeds() {
-        var poller = new StatusPoller(this, "", name -> GenerationPair.getDefaultInstance(), () -> {});
+        var poller = new StatusPoller(this, name -> StatusRequest.getDefaultInstance(), () -> {});
         var changes = new MemberChanges(0, "b", this, this, poller);
         poller.pollPeers();
         var unused = changes.changeMembers(ChangeMembersRequest.newBuilder()

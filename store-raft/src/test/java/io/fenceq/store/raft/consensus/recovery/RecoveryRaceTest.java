@@ -28,7 +28,7 @@ final class RecoveryRaceTest implements PeerLinks {
     private final Map<String, Consumer<Message>> callbacksByPeer = new HashMap<>();
     private final ModelDisk disk = new ModelDisk("a");
     private final Generations generations = new Generations(disk.generations, (record, onSaved) -> onSaved.run());
-    private final StatusPoller poller = new StatusPoller(this, "", generations::getSavedPair, () -> {});
+    private final StatusPoller poller = new StatusPoller(this, peer -> StatusRequest.getDefaultInstance(), () -> {});
     private Recovery recovery = createRecovery();
     private List<String> members = List.of("a", "b", "c");
     private boolean isAdmitted;

@@ -136,7 +136,12 @@ final class RecoverySimulation {
             assertDoesNotThrow(disk::openFiles);
             names.forEach(peer -> progressByPeer.put(peer, new PeerProgress()));
             generations = new Generations(disk.generations, this::saveGenerations);
-            poller = new StatusPoller(this, "", generations::getSavedPair, this::evaluateStatuses);
+            poller = new StatusPoller(
+                    this,
+                    peer -> StatusRequest.newBuilder()
+                            .setGenerations(generations.getSavedPair(peer))
+                            .build(),
+                    this::evaluateStatuses);
             recovery = new Recovery(
                     0, name, disk, generations, poller, RecoverySimulation.this::getWallClockMillis, () -> {
                         raft = new ModelRaft(RecoverySimulation.this, this);

@@ -12,6 +12,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Steps, scheduled tasks and wall-clock timers](steps-and-schedules.md) | Follow-ups that keep their position, and tasks that wait without one |
 | [Backup and restore](backup.md) | One file for both stores, and no reused fencing token |
 | [The shard stream](shard-stream.md) | Rows from shared snapshots, and commits from the Raft log |
+| [One history ID](history-id.md) | What precedes a restore or recovery, without wall clocks |
 | [Upgrades with a full stop](full-stop-upgrades.md) | Why nodes have no code for older peers |
 
 | The broker | Subject |
@@ -196,7 +197,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A role's statement timeout stopped the store](postgres-statement-timeout.md)
 - [A rolling restart resolved a queue's alerts](restart-resolves-alerts.md)
 - [A running producer reordered the replay after a restore](replay-behind-failed-enqueue.md)
-- [A scheduled task of a new queue overtook the replay (partly open)](new-queue-during-replay.md)
+- [A scheduled task of a new queue overtook the replay](new-queue-during-replay.md)
 - [A search result opened another account's task](search-opened-another-task.md)
 - [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
 - [A second `close()` returned with calls pending](concurrent-close.md)

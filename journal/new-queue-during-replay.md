@@ -28,7 +28,7 @@ Creating the queue paused would stop programs that use a new queue in a restored
 A resumed queue also defers its due tasks while a new queue of its group does. A marked queue's scheduled tasks need one read of the catalog after each takeover, so they wait if its store group is down at that time.
 After a resume by 0.4.0, that read is a scan of all queues, until a newer owner creates the reserved queue or updates `paused` of each awaited one.
 
-**Tests.** `RestoredScheduleTest` and `IncompleteCommandTest.failsIfAnEarlierReleaseCannotEndTheReplay`.
+**Tests.** `RestoredScheduleTest`.
 
 **Open.** A restored queue that an owner of 0.4.0 resumes and pauses again defers scheduled tasks until `paused` is set once more. Its row equals that of a queue that had two other updates
-and still awaits its replay, so ending the wait could reorder. The expected failure is `RestoredScheduleTest.joinIfAnEarlierReleaseResumesAQueueAndPausesItAgain`.
+and still awaits its replay, so ending the wait could reorder. Since 0.5.0 no such broker can run, and the command sends [a request of its own](repeated-backup-resume.md).

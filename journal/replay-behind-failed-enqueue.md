@@ -19,6 +19,8 @@ older than the restore, and for a repeat older than the shard's reopening. The S
 **Rejected.** A generation number that the client learns and sends back. Each shard has its own, a client does not know a key's shard, and a client that starts
 during the outage knows none. Reading all of them at a broker's start would make that start depend on every replica set.
 
+Release 0.5.0 replaced the wall clocks with such a number after all; see [One history ID](history-id.md).
+
 **Cost.** Three added fields: `ServerFrame.cluster_id`, `Request.call_order` and `Problem.precedes_data_loss`; 16 more bytes in one row per restored shard, which 0.4.0
 ignores. The replay of a suspended key is refused until the resume, also after a start from copies that lost nothing. The owner's check needs brokers of 0.4.1, and, like
 a restore, correct clocks; a clock that steps back falls back to shard time.

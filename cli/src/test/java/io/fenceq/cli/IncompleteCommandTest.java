@@ -11,11 +11,12 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.EndReplayResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.FenceqGrpc;
+import io.fenceq.protocol.v1.ListQueuesResponse;
 import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.Queue;
-import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.RepairResult;
 import io.fenceq.protocol.v1.RepairTasksResponse;
 import io.fenceq.protocol.v1.Request;
@@ -35,13 +36,13 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs commands against a scripted broker that leaves their work incomplete. */
 @Timeout(120)
@@ -104,11 +105,11 @@ class IncompleteCommandTest {
 
     @Test
     void resumesTheOtherQueuesIfOneIsDeletedBetweenTwoTries(@TempDir Path directory) throws IOException {
-        Path backup = Files.write(directory.resolve("backup"), encodeBackup(false, "deleted", "payouts"));
+        Path backup = Files.write(directory.resolve("backup"), encodeBackup("deleted", "payouts"));
         var tryCount = new AtomicInteger();
         Function<Request, Response.Builder> broker =
-                request -> request.getUpdateQueue().getQueue().equals("payouts")
-                        ? Response.newBuilder().setUpdateQueue(Queue.getDefaultInstance())
+                request -> request.getEndReplay().getQueue().equals("payouts")
+                        ? Response.newBuilder().setEndReplay(EndReplayResponse.getDefaultInstance())
                         : Problems.createResponse(
                                 tryCount.getAndIncrement() == 0 ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.QUEUE_NOT_FOUND,
                                 "")
@@ -117,30 +118,27 @@ class IncompleteCommandTest {
         assertEquals(0, runCommand(broker, "backup resume " + backup), errors::toString);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void failsIfAnEarlierReleaseCannotEndTheReplay(boolean hasPausedQueue, @TempDir Path directory) throws IOException {
-        Path backup = Files.write(
-                directory.resolve("backup"), hasPausedQueue ? encodeBackup(true, "payouts") : encodeBackup(true));
-        var queue = Queue.newBuilder().setSettings(QueueSettings.newBuilder().setPaused(true));
+    @Test
+    void endsTheReplayOfEveryPageOfQueuesAndThenOfTheCluster() throws IOException {
+        List<String> endedQueues = new CopyOnWriteArrayList<>();
         Function<Request, Response.Builder> broker = request -> {
-            queue.putAllLabels(request.getCreateQueue().getLabelsMap())
-                    .putAllLabels(request.getUpdateQueue().getLabelsMap());
-            request.getUpdateQueue().getRemovedLabelsList().forEach(queue::removeLabels);
-            Response.Builder response = Response.newBuilder().setGetQueue(queue);
-            if (request.hasCreateQueue()) response.setCreateQueue(queue);
-            if (request.hasUpdateQueue()) response.setUpdateQueue(queue);
-            if (request.hasDeleteQueue()) response.getDeleteQueueBuilder();
-            return response;
+            if (request.hasEndReplay()) {
+                endedQueues.add(request.getEndReplay().getQueue());
+                return Response.newBuilder().setEndReplay(EndReplayResponse.getDefaultInstance());
+            }
+            boolean isFirstPage = request.getListQueues().getPageToken().isEmpty();
+            return Response.newBuilder()
+                    .setListQueues(ListQueuesResponse.newBuilder()
+                            .addQueues(Queue.newBuilder().setQueue(isFirstPage ? "fees" : "payouts"))
+                            .setNextPageToken(isFirstPage ? "fees" : ""));
         };
 
-        assertEquals(1, runCommand(broker, "backup resume " + backup));
-        assertTrue(errors.toString().contains("a broker of 0.4.0 cannot end the replay"), errors.toString());
-        if (hasPausedQueue) assertEquals(0, queue.getLabelsCount());
+        assertEquals(0, runCommand(broker, "backup resume"), errors::toString);
+        assertEquals(List.of("fees", "payouts", ""), endedQueues);
     }
 
     /** Returns a backup file of version 1, with one shard. */
-    private static byte[] encodeBackup(boolean isPaused, String... queues) {
+    private static byte[] encodeBackup(String... queues) {
         var rows = new Mutations.Builder();
         for (String queue : queues) {
             rows.put(
@@ -148,16 +146,15 @@ class IncompleteCommandTest {
                     QueueDescriptor.newBuilder()
                             .setName(queue)
                             .setQueueId(queue.charAt(0))
-                            .setSettings(QueueSettings.newBuilder().setPaused(isPaused))
                             .build()
                             .toByteArray(),
                     Mutations.NEVER_EXPIRES);
         }
         byte[] puts = rows.build().getEncoded();
-        ByteBuffer content = ByteBuffer.allocate(puts.length == 0 ? 48 : 52 + puts.length);
+        ByteBuffer content = ByteBuffer.allocate(52 + puts.length);
         content.put("FENCEQBK".getBytes(US_ASCII)).putInt(1).putLong(0).putInt(1);
         content.putInt(0);
-        if (puts.length > 0) content.putInt(puts.length).put(puts);
+        content.putInt(puts.length).put(puts);
         content.putInt(0).putLong(1).putLong(0);
         return Bytes.concat(
                 content.array(), Hashing.sha256().hashBytes(content.array()).asBytes());

@@ -142,6 +142,7 @@ class AuthenticationTest {
                     risk.waitForFrame(frame -> true).toBuilder()
                             .clearBroker()
                             .clearClusterId()
+                            .clearHistoryId()
                             .build());
         }
         enqueueTask("second");

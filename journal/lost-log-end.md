@@ -4,7 +4,7 @@ Found by an independent tester (a model). With its newest segment deleted, trunc
 
 **Cause.** Only the newest segment itself showed how far the log had reached.
 
-**Fix.** After each fsync, and before the acknowledgment, `ProgressMarker` renames a directory to the last entry and vote. Files that are behind it make the replica suspect.
+**Fix.** After each fsync, and before the acknowledgment, `ProgressRecord` (then called the progress marker) renames a directory to the last entry and vote. Files that are behind it make the replica suspect.
 The marker is lowered, with an fsync, before a truncation. The [segment list](lost-middle-segment.md) shows a missing or shortened file.
 
 | Rejected option | Why |

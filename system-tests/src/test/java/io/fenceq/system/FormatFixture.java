@@ -42,30 +42,30 @@ final class FormatFixture {
         return new ClusterOptions(directory, 1, 1, 0, 0, 1000);
     }
 
-    /** Records the extracted marker file's identity, so that the store node does not detect a copy. */
+    /** Records the extracted sentinel file's identity, so that the store node does not detect a copy. */
     static void markAsOriginal(Path directory) throws IOException {
         Path raftDirectory = directory.resolve(STORE_NAME).resolve("raft");
         NodeRecord record = requireNonNull(NodeIdentity.readRecord(raftDirectory));
         var identity =
-                new TreeMap<>(Files.readAttributes(raftDirectory.resolve(record.getMarkerName()), "unix:ino,ctime"));
+                new TreeMap<>(Files.readAttributes(raftDirectory.resolve(record.getSentinelName()), "unix:ino,ctime"));
         new Disk()
                 .writeRecord(
                         raftDirectory.resolve("node"),
                         record.toBuilder()
-                                .setMarkerIdentity(identity.toString())
+                                .setSentinelIdentity(identity.toString())
                                 .build());
         for (Path identityFile : listIdentityFiles(raftDirectory)) {
-            Path progressMarker = identityFile.getParent();
+            Path progressRecord = identityFile.getParent();
             String checksum =
                     Integer.toUnsignedString(Disk.computeCrc(UTF_8.encode(FileIdentity.readIdentity(identityFile))));
             Files.move(
-                    progressMarker,
-                    progressMarker.resolveSibling(
-                            progressMarker.getFileName().toString().replaceFirst("-\\d+", "-" + checksum)));
+                    progressRecord,
+                    progressRecord.resolveSibling(
+                            progressRecord.getFileName().toString().replaceFirst("-\\d+", "-" + checksum)));
         }
     }
 
-    /** Returns the file, or in 0.4.1 the directory, inside each progress marker. The marker's name has the checksum of its identity. */
+    /** Returns the file, or in 0.4.1 the directory, inside each progress record. The record's name has the checksum of its identity. */
     private static List<Path> listIdentityFiles(Path directory) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             return paths.filter(path -> path.getFileName().toString().startsWith("identity"))

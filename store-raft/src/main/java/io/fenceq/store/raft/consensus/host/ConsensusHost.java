@@ -113,8 +113,8 @@ public final class ConsensusHost<R> implements AutoCloseable {
                         () -> context.eventLoop().equals(clientEventLoop) && leadsAnyGroup(),
                         () -> slowNodeSource.get()));
             }
-            // Only now, because each group has saved what the old marker showed.
-            identity.renewMarker();
+            // Only now, because each group has saved what the old sentinel file showed.
+            identity.renewSentinel();
         } catch (IOException e) {
             closeFiles();
             throw e;

@@ -169,7 +169,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         if (isSavingCommittedEntry) return;
         isSavingCommittedEntry = true;
         io.runOnDisk(
-                "Renaming the progress marker",
+                "Renaming the progress record",
                 files.getStorage()::saveCommittedEntry,
                 () -> isSavingCommittedEntry = false);
     }

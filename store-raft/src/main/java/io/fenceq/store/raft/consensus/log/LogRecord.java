@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param salt the segment's random value, which tells its records from those of the file's previous use
  * @param syncedOffset everything before this offset had been fsynced when the record was written
- * @param type an {@link EntryType} number, or {@link #SYNC_MARKER}
+ * @param type an {@link EntryType} number, or {@link #SYNC_RECORD}
  */
 record LogRecord(long salt, long index, long term, int syncedOffset, int type, int payloadBytes, int payloadCrc) {
     static final int HEADER_BYTES = 48;
     static final int ALIGNMENT_BYTES = 8;
     /** A record without an entry, written after each fsync and overwritten by the next entry. */
-    static final int SYNC_MARKER = 0;
+    static final int SYNC_RECORD = 0;
 
     private static final int CHECKED_BYTES = 40;
 
@@ -54,7 +54,7 @@ record LogRecord(long salt, long index, long term, int syncedOffset, int type, i
     /** Returns the entry of the record at {@code offset}, or null if its payload is incomplete or fails its checksum. */
     @Nullable
     LogEntry parseEntry(ByteBuffer bytes, int offset) {
-        if (type == SYNC_MARKER || offset + HEADER_BYTES + payloadBytes > bytes.limit()) {
+        if (type == SYNC_RECORD || offset + HEADER_BYTES + payloadBytes > bytes.limit()) {
             return null;
         }
         ByteBuffer payload = bytes.slice(offset + HEADER_BYTES, payloadBytes);

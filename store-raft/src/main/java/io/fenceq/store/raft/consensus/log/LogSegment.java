@@ -160,7 +160,7 @@ public final class LogSegment implements Closeable {
         }
         int endOffset = writeBuffer(buffer, bufferOffset);
         disk.syncFile(file);
-        new LogRecord(salt, 0, 0, endOffset, LogRecord.SYNC_MARKER, 0, 0).writeHeader(buffer);
+        new LogRecord(salt, 0, 0, endOffset, LogRecord.SYNC_RECORD, 0, 0).writeHeader(buffer);
         writeBuffer(buffer, endOffset);
     }
 
@@ -227,7 +227,7 @@ public final class LogSegment implements Closeable {
 
     /** Lowers the size that the manifest records if most of the file is unused. The segment must not be appended to afterwards. */
     void releaseUnusedBytes() {
-        long usedBytes = (long) getEndOffset() + LogRecord.HEADER_BYTES; // Includes the sync marker.
+        long usedBytes = (long) getEndOffset() + LogRecord.HEADER_BYTES; // Includes the sync record.
         if (usedBytes < preallocatedBytes / 2) preallocatedBytes = usedBytes;
     }
 

@@ -52,7 +52,7 @@ final class SegmentManifest {
                     throw new CorruptDataException(loss);
                 }
             } else if (segment.getPreallocatedBytes() + LogRecord.HEADER_BYTES < listed.getPreallocatedBytes()) {
-                // The listed size can include a sync marker, which is not fsynced.
+                // The listed size can include a sync record, which is not fsynced.
                 loss = path + " has " + segment.getPreallocatedBytes() + " of " + listed.getPreallocatedBytes()
                         + " bytes";
             }

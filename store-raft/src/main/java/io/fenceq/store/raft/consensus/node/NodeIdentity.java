@@ -36,9 +36,10 @@ public final class NodeIdentity {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
     private static final String RECORD_FILE = "node";
-    private static final String MARKER_PREFIX = "marker-";
-    /** Releases up to 0.4.0 use only {@link #MARKER_PREFIX}. */
-    private static final String VERSION_2_MARKER_PREFIX = MARKER_PREFIX + "v2-";
+    /** Starts the name of the sentinel: an empty file whose identity shows whether the directory was copied. */
+    private static final String SENTINEL_PREFIX = "marker-";
+    /** Releases up to 0.4.0 use only {@link #SENTINEL_PREFIX}. */
+    private static final String VERSION_2_SENTINEL_PREFIX = SENTINEL_PREFIX + "v2-";
 
     private final ConsensusOptions options;
     private final Path directory;
@@ -139,14 +140,14 @@ public final class NodeIdentity {
 
     /** Returns whether the directory is a copy of the one that the last start used. */
     public boolean isCopiedDirectory() throws IOException {
-        Path marker = directory.resolve(record.getMarkerName());
-        return !record.getMarkerName().isEmpty()
-                && !FileIdentity.hasIdentity(marker, record.getMarkerIdentity()::equals);
+        Path sentinel = directory.resolve(record.getSentinelName());
+        return !record.getSentinelName().isEmpty()
+                && !FileIdentity.hasIdentity(sentinel, record.getSentinelIdentity()::equals);
     }
 
-    /** Returns false if the last start was by a release without segment lists and progress markers. */
-    public boolean hasProgressMarkers() {
-        return record.getMarkerName().isEmpty() || record.getMarkerName().startsWith(VERSION_2_MARKER_PREFIX);
+    /** Returns false if the last start was by a release without segment lists and progress records. */
+    public boolean hasProgressRecords() {
+        return record.getSentinelName().isEmpty() || record.getSentinelName().startsWith(VERSION_2_SENTINEL_PREFIX);
     }
 
     /** Returns whether this node was the only initial member, and has lost its data since. */
@@ -154,16 +155,16 @@ public final class NodeIdentity {
         return record.getIsClusterAdopted() && getInitialMembers().equals(List.of(options.nodeName()));
     }
 
-    /** Replaces the marker file. A crash at any step leaves a record that matches its marker. */
-    public synchronized void renewMarker() throws IOException {
-        Path marker = directory.resolve(VERSION_2_MARKER_PREFIX + UUID.randomUUID());
-        String markerIdentity = FileIdentity.createFile(marker, disk);
+    /** Replaces the sentinel file. A crash at any step leaves a record that matches its sentinel. */
+    public synchronized void renewSentinel() throws IOException {
+        Path sentinel = directory.resolve(VERSION_2_SENTINEL_PREFIX + UUID.randomUUID());
+        String sentinelIdentity = FileIdentity.createFile(sentinel, disk);
         saveRecord(record.toBuilder()
-                .setMarkerName(marker.getFileName().toString())
-                .setMarkerIdentity(markerIdentity)
+                .setSentinelName(sentinel.getFileName().toString())
+                .setSentinelIdentity(sentinelIdentity)
                 .build());
         for (Path path : Disk.listFiles(directory)) {
-            if (path.getFileName().toString().startsWith(MARKER_PREFIX) && !path.equals(marker)) {
+            if (path.getFileName().toString().startsWith(SENTINEL_PREFIX) && !path.equals(sentinel)) {
                 Files.delete(path);
             }
         }

@@ -41,7 +41,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     private final Path directory;
     private final SegmentedLog log;
     private final VoteState votes;
-    private final ProgressMarker progressMarker;
+    private final ProgressRecord progressRecord;
     private volatile SnapshotMeta snapshot;
     private volatile Position committedEntry = Positions.ZERO;
 
@@ -55,27 +55,27 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
         this.directory = context.getDirectory();
         Disk disk = context.tuning().disk();
         // Data of 0.4.0 or earlier can hold these records of a later release, which do not cover its log.
-        if (!context.identity().hasProgressMarkers()) {
+        if (!context.identity().hasProgressRecords()) {
             SegmentedLog.deleteManifest(directory.resolve(LOG_DIRECTORY));
             Disk.deleteDirectory(directory.resolve(PROGRESS_DIRECTORY));
         }
-        progressMarker = new ProgressMarker(directory.resolve(PROGRESS_DIRECTORY), disk);
-        ProgressMarker.Progress progress = progressMarker.findProgress();
+        progressRecord = new ProgressRecord(directory.resolve(PROGRESS_DIRECTORY), disk);
+        ProgressRecord.Progress progress = progressRecord.findProgress();
         Path voteFile = directory.resolve(VOTE_FILE);
         VoteRecord savedVote = Disk.readRecord(voteFile, VoteRecord.parser());
         votes = new VoteState(
                 context.getNodeName(), Objects.requireNonNullElse(savedVote, VoteRecord.getDefaultInstance()), vote -> {
                     disk.writeRecord(voteFile, vote);
-                    progressMarker.recordVote(vote);
+                    progressRecord.recordVote(vote);
                 });
-        boolean isProgressExpected = savedVote != null && context.identity().hasProgressMarkers();
+        boolean isProgressExpected = savedVote != null && context.identity().hasProgressRecords();
         if (context.identity().isCopiedDirectory() || (isProgressExpected && progress == null)) {
             LOG.warn(
-                    "Group {}: the data directory is a copy or lacks its marker, so it may be out of date",
+                    "Group {}: the data directory is a copy or lacks its sentinel file or progress record, so it may be out of date",
                     context.group());
             votes.markAsCopy();
         }
-        // A node creates each group's marker before it joins a cluster.
+        // A node creates each group's progress record before it joins a cluster.
         if (context.identity().hasCluster() && savedVote == null && progress == null) votes.markAsSuspect();
         snapshot = Objects.requireNonNullElse(
                 Disk.readRecord(
@@ -85,7 +85,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
         log = new SegmentedLog(
                 directory.resolve(LOG_DIRECTORY),
                 context.tuning(),
-                lastEntry -> progressMarker.recordLastEntry(lastEntry, committedEntry),
+                lastEntry -> progressRecord.recordLastEntry(lastEntry, committedEntry),
                 context.onFatalError());
         try {
             checkState(appliedIndex, state.lastEntry());
@@ -114,7 +114,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
 
     /** Saves any suspicion before it overwrites the evidence. */
     private void finishRecovery(
-            ProgressMarker.@Nullable Progress progress, StatePosition state, boolean isManifestExpected)
+            ProgressRecord.@Nullable Progress progress, StatePosition state, boolean isManifestExpected)
             throws IOException {
         long checkpointIndex = Math.min(votes.getRecord().getCheckpointIndex(), state.storedIndex());
         saveCheckpointIndex(checkpointIndex);
@@ -145,12 +145,12 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
                 .filter(entry -> entry.getTerm() > 0 && entry.equals(getEntryPosition(entry.getIndex())))
                 .reduce(Positions.ZERO, Positions::max);
         log.finishRecovery();
-        progressMarker.saveProgress(new ProgressMarker.Progress(
-                ProgressMarker.computeVoteSequence(votes.getRecord()), getLastEntry(), committedEntry));
+        progressRecord.saveProgress(new ProgressRecord.Progress(
+                ProgressRecord.computeVoteSequence(votes.getRecord()), getLastEntry(), committedEntry));
     }
 
-    private @Nullable String findLoss(ProgressMarker.Progress progress) {
-        if (ProgressMarker.computeVoteSequence(votes.getRecord()) < progress.voteSequence()) {
+    private @Nullable String findLoss(ProgressRecord.Progress progress) {
+        if (ProgressRecord.computeVoteSequence(votes.getRecord()) < progress.voteSequence()) {
             return directory.resolve(VOTE_FILE) + " is missing or outdated";
         }
         LogId lastId = log.getLastId();
@@ -177,7 +177,7 @@ public final class GroupStorage implements RaftMetaStorage, LogView, Closeable {
     }
 
     public void saveCommittedEntry() throws IOException {
-        progressMarker.recordCommittedEntry(committedEntry);
+        progressRecord.recordCommittedEntry(committedEntry);
     }
 
     /** Deletes the files of a damaged group. Without its vote file, whatever a crash leaves behind is suspect. */

@@ -32,7 +32,7 @@ final class RecoveryTest {
     enum DiskLoss {
         EMPTIED,
         RESTORED_FROM_COPY,
-        ROLLED_BACK_WITH_MARKER_DELETED,
+        ROLLED_BACK_WITH_SENTINEL_DELETED,
         LOG_BIT_FLIPPED,
         VOTE_BIT_FLIPPED
     }
@@ -53,10 +53,10 @@ final class RecoveryTest {
             switch (loss) {
                 case EMPTIED -> Disk.deleteDirectory(data);
                 case RESTORED_FROM_COPY -> TestFiles.copyDirectory(backup, data);
-                case ROLLED_BACK_WITH_MARKER_DELETED -> {
+                case ROLLED_BACK_WITH_SENTINEL_DELETED -> {
                     TestFiles.rollBackInPlace(backup, data);
-                    try (var markers = Files.newDirectoryStream(cluster.getConsensusDirectory("b"), "marker-*")) {
-                        Files.delete(markers.iterator().next());
+                    try (var sentinels = Files.newDirectoryStream(cluster.getConsensusDirectory("b"), "marker-*")) {
+                        Files.delete(sentinels.iterator().next());
                     }
                 }
                 case LOG_BIT_FLIPPED ->

@@ -103,7 +103,7 @@ final class SegmentedLogTest {
         try (SegmentedLog log = openLog()) {
             log.appendEntries(createEntries(1, 4));
         }
-        // Without its sync marker, the batch looks as if the power had failed before its fsync.
+        // Without its sync record, the batch looks as if the power had failed before its fsync.
         Path segment = TestFiles.listSegments(directory).get(0);
         TestFiles.flipBit(segment, LogSegment.HEADER_BYTES + 4 * RECORD_BYTES);
         TestFiles.flipBit(segment, LogSegment.HEADER_BYTES + RECORD_BYTES + LogRecord.HEADER_BYTES);

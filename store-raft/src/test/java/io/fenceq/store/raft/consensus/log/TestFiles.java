@@ -20,22 +20,22 @@ public final class TestFiles {
         }
     }
 
-    /** Replaces a node's groups and state, and keeps the identity of its markers, as a rollback of the block device would. */
+    /** Replaces a node's groups and state, and keeps the identity of its sentinel file and progress record, as a rollback of the block device would. */
     public static void rollBackInPlace(Path backup, Path dataDirectory) throws IOException {
         String progressDirectory = "consensus/group-0/progress";
-        Path currentMarker =
+        Path currentRecord =
                 Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0);
-        String identityCrc = currentMarker.getFileName().toString().split("-", 3)[1];
-        Path originalMarker = Files.move(currentMarker, dataDirectory.resolve("original-marker"));
+        String identityCrc = currentRecord.getFileName().toString().split("-", 3)[1];
+        Path originalRecord = Files.move(currentRecord, dataDirectory.resolve("original-record"));
         for (String subdirectory : List.of("consensus/group-0", "state")) {
             copyDirectory(backup.resolve(subdirectory), dataDirectory.resolve(subdirectory));
         }
-        Path copiedMarker =
+        Path copiedRecord =
                 Disk.listFiles(dataDirectory.resolve(progressDirectory)).get(0);
-        Disk.deleteDirectory(copiedMarker);
+        Disk.deleteDirectory(copiedRecord);
         // The second field of a name is the checksum of the identity, which each start renews.
-        String[] fields = copiedMarker.getFileName().toString().split("-", 3);
-        Files.move(originalMarker, copiedMarker.resolveSibling(String.join("-", fields[0], identityCrc, fields[2])));
+        String[] fields = copiedRecord.getFileName().toString().split("-", 3);
+        Files.move(originalRecord, copiedRecord.resolveSibling(String.join("-", fields[0], identityCrc, fields[2])));
     }
 
     /** Restores like {@code cp -a}: existing files keep their inodes, and get the source's modification time. */

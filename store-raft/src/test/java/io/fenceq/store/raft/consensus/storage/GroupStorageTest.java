@@ -59,7 +59,7 @@ final class GroupStorageTest {
     /** A directory that refuses every rename, like one in a lower layer of overlayfs. */
     private Path lowerLayerDirectory = Path.of("none");
 
-    /** The process that wrote the backup's files continues, so its node marker is the same. */
+    /** The process that wrote the backup's files continues, so its sentinel file is the same. */
     @ParameterizedTest
     @CsvSource({"false,false", "false,true", "true,false", "true,true"})
     void detectsARestoreInPlaceAfterASingleWrite(boolean areExtraFilesDeleted, boolean isVote) throws IOException {
@@ -113,7 +113,7 @@ final class GroupStorageTest {
     @Test
     void opensALowerLayerOfOverlayfsAsACopy() throws IOException {
         createIntactStorage();
-        lowerLayerDirectory = findProgressMarker();
+        lowerLayerDirectory = findProgressRecord();
         for (int startCount = 0; startCount < 2; startCount++) {
             try (GroupStorage storage = openStorage()) {
                 appendEntry(storage);
@@ -158,15 +158,15 @@ final class GroupStorageTest {
     }
 
     @Test
-    void staysIntactIfAPowerLossUndoesTheMarkersRenames() throws IOException {
+    void staysIntactIfAPowerLossUndoesTheProgressRecordsRenames() throws IOException {
         createIntactStorage();
-        Path syncedMarker;
+        Path syncedRecord;
         try (GroupStorage storage = openStorage()) {
-            syncedMarker = findProgressMarker();
+            syncedRecord = findProgressRecord();
             storage.getVotes().setTermAndVote(2, "b");
             appendEntry(storage);
         }
-        Files.move(findProgressMarker(), syncedMarker);
+        Files.move(findProgressRecord(), syncedRecord);
         assertEquals(Condition.INTACT, readStatus().getCondition());
     }
 
@@ -210,15 +210,15 @@ final class GroupStorageTest {
     }
 
     @Test
-    void refusesAMarkerOfAnUnknownVersion() throws IOException {
+    void refusesAProgressRecordOfAnUnknownVersion() throws IOException {
         createIntactStorage();
-        Files.move(findProgressMarker(), findProgressMarker().resolveSibling("v2-1"));
+        Files.move(findProgressRecord(), findProgressRecord().resolveSibling("v2-1"));
         IOException error = assertThrows(IOException.class, this::readStatus);
         assertFalse(error instanceof CorruptDataException);
         assertTrue(error.getMessage().contains("format version 2"));
     }
 
-    private Path findProgressMarker() throws IOException {
+    private Path findProgressRecord() throws IOException {
         return Iterables.getOnlyElement(Disk.listFiles(directory.resolve("group-0/progress")));
     }
 
@@ -270,7 +270,7 @@ final class GroupStorageTest {
         GroupContext context = createContext();
         GroupStorage storage = new GroupStorage(context, Long.MAX_VALUE, statePosition);
         try {
-            context.identity().renewMarker();
+            context.identity().renewSentinel();
         } catch (IOException e) {
             storage.close();
             throw e;

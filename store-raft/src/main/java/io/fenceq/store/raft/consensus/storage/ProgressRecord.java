@@ -22,16 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records, outside the log and the vote file, how far both have reached. The record is the name of a directory, which is
- * renamed after each fsync and before the acknowledgment. A restore creates files but never renames one, so the marker is
+ * renamed after each fsync and before the acknowledgment. A restore creates files but never renames one, so the record is
  * either current or has another {@link FileIdentity}.
  *
- * <p>Only a decrease is fsynced. After a power loss the marker can therefore be behind the files, but never ahead of them.
+ * <p>Only a decrease is fsynced. After a power loss the record can therefore be behind the files, but never ahead of them.
  * Thread-safe. See journal/lost-log-end.md.
  */
-final class ProgressMarker {
+final class ProgressRecord {
     private static final Pattern NAME_PATTERN = Pattern.compile("v(\\d{1,9})((?:-\\d{1,18})+)");
     private static final int NAME_FIELD_COUNT = 6;
-    /** Starts the name of an empty file inside the marker, whose change time a rename of the marker preserves. */
+    /** Starts the name of an empty file inside the record, whose change time a rename of the record preserves. */
     private static final String IDENTITY_FILE_PREFIX = "identity-";
 
     /** {@code voteSequence} is twice the term, plus 1 if the replica has voted in that term. */
@@ -40,21 +40,21 @@ final class ProgressMarker {
     private final Path directory;
     private final Disk disk;
 
-    /** Null until {@link #saveProgress} unless the marker is the original. */
-    private @Nullable Path marker;
+    /** Null until {@link #saveProgress} unless the record is the original. */
+    private @Nullable Path recordPath;
 
     private long identityCrc;
     private Progress progress = new Progress(0, Positions.ZERO, Positions.ZERO);
 
-    ProgressMarker(Path directory, Disk disk) throws IOException {
+    ProgressRecord(Path directory, Disk disk) throws IOException {
         this.directory = directory;
         this.disk = disk;
         disk.createDirectory(directory);
         List<Path> paths = Disk.listFiles(directory);
-        if (paths.size() == 1) loadMarker(paths.get(0));
+        if (paths.size() == 1) loadRecord(paths.get(0));
     }
 
-    private void loadMarker(Path path) throws IOException {
+    private void loadRecord(Path path) throws IOException {
         Matcher name = NAME_PATTERN.matcher(path.getFileName().toString());
         if (!name.matches()) return;
         Disk.checkVersion(path, Integer.parseInt(name.group(1)));
@@ -64,32 +64,33 @@ final class ProgressMarker {
                 .mapToLong(Long::parseLong)
                 .toArray();
         if (fields.length != NAME_FIELD_COUNT || !hasIdentityFile(path, fields[0])) return;
-        marker = path;
+        recordPath = path;
         progress = new Progress(fields[1], Positions.of(fields[2], fields[3]), Positions.of(fields[4], fields[5]));
         try {
             renewIdentity(progress);
         } catch (AtomicMoveNotSupportedException e) {
             // Only a directory in a lower layer of overlayfs refuses the rename. Every new upper layer starts from
             // that same content, so it is a copy of unknown age.
-            marker = null;
+            recordPath = null;
         }
     }
 
-    private static boolean hasIdentityFile(Path markerPath, long expectedCrc) throws IOException {
-        if (!Files.isDirectory(markerPath)) return false;
-        for (Path file : Disk.listFiles(markerPath)) {
+    private static boolean hasIdentityFile(Path recordDirectory, long expectedCrc) throws IOException {
+        if (!Files.isDirectory(recordDirectory)) return false;
+        for (Path file : Disk.listFiles(recordDirectory)) {
             if (FileIdentity.hasIdentity(file, identity -> computeCrc(identity) == expectedCrc)) return true;
         }
         return false;
     }
 
-    /** After a crash at any step, the marker's name matches one of its files. */
+    /** After a crash at any step, the record's name matches one of its files. */
     private void renewIdentity(Progress newProgress) throws IOException {
         String fileName = IDENTITY_FILE_PREFIX + UUID.randomUUID();
-        identityCrc = computeCrc(FileIdentity.createFile(requireNonNull(marker).resolve(fileName), disk));
-        renameMarker(newProgress);
+        identityCrc =
+                computeCrc(FileIdentity.createFile(requireNonNull(recordPath).resolve(fileName), disk));
+        renameRecord(newProgress);
         disk.syncDirectory(directory);
-        for (Path path : Disk.listFiles(requireNonNull(marker))) {
+        for (Path path : Disk.listFiles(requireNonNull(recordPath))) {
             if (!path.endsWith(fileName)) Disk.deleteDirectory(path);
         }
     }
@@ -98,27 +99,27 @@ final class ProgressMarker {
         return 2 * vote.getTerm() + (vote.getVotedFor().isEmpty() ? 0 : 1);
     }
 
-    /** Returns null if the marker is missing, is a copy, or has a copy beside it. */
+    /** Returns null if the record is missing, is a copy, or has a copy beside it. */
     synchronized @Nullable Progress findProgress() {
-        return marker == null ? null : progress;
+        return recordPath == null ? null : progress;
     }
 
-    /** Sets all values durably, and replaces a marker that is not the original. It must precede the other updates. */
+    /** Sets all values durably, and replaces a record that is not the original. It must precede the other updates. */
     synchronized void saveProgress(Progress newProgress) throws IOException {
-        if (marker == null) {
+        if (recordPath == null) {
             for (Path path : Disk.listFiles(directory)) Disk.deleteDirectory(path);
-            marker = Files.createDirectory(directory.resolve("new"));
+            recordPath = Files.createDirectory(directory.resolve("new"));
             renewIdentity(newProgress);
         } else {
-            renameMarker(newProgress);
+            renameRecord(newProgress);
             disk.syncDirectory(directory);
         }
     }
 
-    /** Does nothing before {@link #saveProgress} has replaced a marker that is not the original. */
+    /** Does nothing before {@link #saveProgress} has replaced a record that is not the original. */
     synchronized void recordVote(VoteRecord vote) throws IOException {
-        if (marker != null)
-            renameMarker(new Progress(computeVoteSequence(vote), progress.lastEntry(), progress.committedEntry()));
+        if (recordPath != null)
+            renameRecord(new Progress(computeVoteSequence(vote), progress.lastEntry(), progress.committedEntry()));
     }
 
     synchronized void recordLastEntry(Position lastEntry, Position committedEntry) throws IOException {
@@ -126,7 +127,7 @@ final class ProgressMarker {
         // An entry can be applied before this replica has stored it.
         Position storedEntry =
                 Positions.endsBefore(lastEntry, committedEntry) ? progress.committedEntry() : committedEntry;
-        renameMarker(new Progress(progress.voteSequence(), lastEntry, storedEntry));
+        renameRecord(new Progress(progress.voteSequence(), lastEntry, storedEntry));
         if (isDecrease) disk.syncDirectory(directory);
     }
 
@@ -134,7 +135,7 @@ final class ProgressMarker {
         recordLastEntry(progress.lastEntry(), committedEntry);
     }
 
-    private void renameMarker(Progress newProgress) throws IOException {
+    private void renameRecord(Progress newProgress) throws IOException {
         String name = "v"
                 + Longs.join(
                         "-",
@@ -145,8 +146,8 @@ final class ProgressMarker {
                         newProgress.lastEntry().getIndex(),
                         newProgress.committedEntry().getTerm(),
                         newProgress.committedEntry().getIndex());
-        disk.movePath(requireNonNull(marker), directory.resolve(name));
-        marker = directory.resolve(name);
+        disk.movePath(requireNonNull(recordPath), directory.resolve(name));
+        recordPath = directory.resolve(name);
         progress = newProgress;
     }
 

@@ -28,6 +28,7 @@
     <module>simulation</module>
     <module>verification</module>
     <module>embedded</module>
+    <module>outbox</module>
     <module>cli</module>
     <module>tools</module>
     <module>system-tests</module>
@@ -72,6 +73,7 @@
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-broker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-embedded</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-outbox</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-simulation</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-verification</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-cli</artifactId><version>${project.version}</version></dependency>

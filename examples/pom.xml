@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.fenceq</groupId><artifactId>fenceq-parent</artifactId><version>0.5.0</version></parent>
   <artifactId>fenceq-examples</artifactId>
-  <description>Tested examples to copy from: a fenced, idempotent payment handler and a transactional outbox.</description>
+  <description>A tested example to copy from: a fenced, idempotent payment handler.</description>
 
   <properties>
     <maven.install.skip>true</maven.install.skip>
@@ -14,7 +14,6 @@
   <dependencies>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-client</artifactId></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-embedded</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-store-postgres</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.fenceq</groupId><artifactId>fenceq-cli</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.h2database</groupId><artifactId>h2</artifactId><version>2.3.232</version><scope>test</scope></dependency>
   </dependencies>

@@ -60,6 +60,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Transport and the store's request path](transport.md) | Connections between nodes |
 | [The store on PostgreSQL](postgres-store.md) | The same contract in SQL |
 | [Which PostgreSQL servers brokers accept](postgres-loss-detection.md) | A changed server needs evidence that it has every commit; otherwise a recovery in place |
+| [The outbox as a library](outbox.md) | Row locks per key, and a round robin over the keys |
 
 | Interfaces | Subject |
 |---|---|
@@ -301,7 +302,6 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [The dashboard showed wrong states](dashboard-wrong-states.md)
 - [The emptied first replica elected itself](first-replica-elects-itself.md)
 - [The expiry sweep deleted a new task](expiry-sweep-deleted-new-row.md)
-- [The outbox example kept a key suspended after its row was corrected](outbox-corrected-row.md)
 - [The password file was ignored with several hosts](password-file-with-several-hosts.md)
 - [The repeat of a failed batch was refused for ever](repeated-batch-refused.md)
 - [The search described an account with a scheduled payout as finished](search-omits-scheduled-task.md)

@@ -69,5 +69,5 @@ The effect of the file write on the commit latency was not measured.
 
 ## Tests
 
-`DataLossDetectorTest`, `WitnessTest` and `DatabaseRecoveryTest`. One tester's script was adapted: with the role of the old manual, its first broker now
-refuses to start, so the copy grants the privilege for that start and revokes it afterwards.
+`DataLossDetectorTest`, `WitnessTest` and `DatabaseRecoveryTest`. Two of the testers' scripts were adapted, because their roles could not see the standbys, so their brokers now
+refuse to start. The copies grant the privilege; that of the asynchronous promotion revokes it after the start.

@@ -72,7 +72,13 @@ public final class TaskRequest {
         return time.plusNanos(999_999).toEpochMilli();
     }
 
-    EnqueueTaskRequest toProto(String queue) {
+    /** The inverse of {@link #toProto}. It ignores the request's queue. */
+    public static TaskRequest fromProto(EnqueueTaskRequest request) {
+        return new TaskRequest(request.toBuilder().clearQueue());
+    }
+
+    /** Returns the request of the gRPC API, for example to store it. */
+    public EnqueueTaskRequest toProto(String queue) {
         return task.toBuilder().setQueue(queue).build();
     }
 

@@ -1,0 +1,178 @@
+package io.fenceq.outbox;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
+
+/** The statements of a relay, on one connection. One thread uses it. */
+final class RelaySession implements AutoCloseable {
+    static final int PAGE_ROWS = 1_000;
+
+    /** A relay or server that is silent for this long has failed. */
+    private static final int TIMEOUT_MILLIS = 30_000;
+
+    /**
+     * The table's size changes far faster than its statistics, so the planner is restricted to indexes. A lost commit only
+     * repeats enqueues. The timeout releases the lock of a paused or disconnected relay.
+     */
+    private static final String SETTINGS = """
+            SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off; SET jit = off;
+            SET default_transaction_isolation = 'read committed'; SET synchronous_commit = off;
+            SET idle_session_timeout = %s""".formatted(TIMEOUT_MILLIS);
+
+    /** There is no watermark of IDs, which would skip a row whose transaction commits after one with a higher ID. */
+    private static final String READ_PAGE = """
+            SELECT id, relay_key, octet_length(payload) + octet_length(options), failure_count > 0, retry_at > now()
+            FROM fenceq_outbox WHERE relay_key > ? ORDER BY relay_key, id LIMIT %s""".formatted(PAGE_ROWS);
+
+    private static final String READ_REQUESTS =
+            "SELECT id, queue, ordering_key, task_key, payload, options FROM fenceq_outbox WHERE id = ANY (?)";
+
+    private static final String RECORD_CONFIRMATIONS = """
+            WITH relayed AS (DELETE FROM fenceq_outbox WHERE id = ANY (?) RETURNING *)
+            INSERT INTO fenceq_outbox_relayed SELECT now(), id, queue, ordering_key, task_key, payload, options FROM relayed""";
+
+    /** The delay doubles from 0.1 s to 6.4 s. */
+    private static final String RECORD_FAILURES = """
+            UPDATE fenceq_outbox o SET failure_count = failure_count + 1, last_error = f.error,
+              retry_at = now() + interval '0.1 s' * (1 << least(failure_count, 6))
+            FROM unnest(?::bigint[], ?::text[]) f(id, error) WHERE o.id = f.id""";
+
+    /** The next transaction of a deleted key creates its row again. */
+    private static final String DELETE_EXPIRED_ROWS = """
+            WITH expired AS (
+              DELETE FROM fenceq_outbox_relayed WHERE ctid = ANY (ARRAY(
+                SELECT ctid FROM fenceq_outbox_relayed WHERE relayed_at < now() - ? * interval '1 ms' ORDER BY relayed_at LIMIT ?))
+              RETURNING relayed_at, ordering_key
+            ), deleted_keys AS (
+              DELETE FROM fenceq_outbox_keys WHERE ctid = ANY (ARRAY(
+                SELECT ctid FROM fenceq_outbox_keys WHERE ordering_key = ANY (ARRAY(SELECT ordering_key COLLATE "C" FROM expired))
+                FOR UPDATE SKIP LOCKED))
+            ), advanced AS (
+              UPDATE fenceq_outbox_state SET expired_through = latest FROM (SELECT max(relayed_at) AS latest FROM expired) e
+              WHERE expired_through < latest
+            )
+            SELECT count(*) FROM expired""";
+
+    /** A row without its content. */
+    record Row(long id, String relayKey, int byteCount, boolean hasFailed, boolean isDelayed) {}
+
+    private final Connection connection;
+
+    /** Throws if the outbox's tables are missing or of an unknown version. */
+    RelaySession(DataSource dataSource) throws SQLException {
+        connection = dataSource.getConnection();
+        try (Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(true);
+            connection.setNetworkTimeout(Runnable::run, TIMEOUT_MILLIS);
+            statement.execute(SETTINGS);
+            Outbox.checkSchema(connection);
+        } catch (SQLException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Returns whether this is now the only active relay. It stays so until it is closed. */
+    boolean tryLock() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT pg_try_advisory_lock(" + Outbox.RELAY_LOCK + ")")) {
+            result.next();
+            return result.getBoolean(1);
+        }
+    }
+
+    /** Returns the oldest rows of the keys after {@code relayKey}, ordered by key and ID. */
+    List<Row> readPage(String relayKey) throws SQLException {
+        List<Row> rows = new ArrayList<>();
+        try (PreparedStatement query = connection.prepareStatement(READ_PAGE)) {
+            query.setString(1, relayKey);
+            try (ResultSet row = query.executeQuery()) {
+                while (row.next()) {
+                    rows.add(new Row(
+                            row.getLong(1), row.getString(2), row.getInt(3), row.getBoolean(4), row.getBoolean(5)));
+                }
+            }
+        }
+        return rows;
+    }
+
+    /** Returns the requests by row ID, without those of rows that have been deleted. */
+    Map<Long, EnqueueTaskRequest> readRequests(List<Row> rows) throws SQLException {
+        Map<Long, EnqueueTaskRequest> requestsById = new HashMap<>();
+        try (PreparedStatement query = connection.prepareStatement(READ_REQUESTS)) {
+            query.setObject(1, rows.stream().mapToLong(Row::id).toArray());
+            try (ResultSet row = query.executeQuery()) {
+                while (row.next()) requestsById.put(row.getLong("id"), decodeRequest(row));
+            }
+        }
+        return requestsById;
+    }
+
+    void recordConfirmations(List<Long> rowIds) throws SQLException {
+        if (rowIds.isEmpty()) return;
+        try (PreparedStatement move = connection.prepareStatement(RECORD_CONFIRMATIONS)) {
+            move.setObject(1, rowIds.toArray(Long[]::new));
+            move.executeUpdate();
+        }
+    }
+
+    void recordFailures(Map<Long, String> errorsByRowId) throws SQLException {
+        if (errorsByRowId.isEmpty()) return;
+        try (PreparedStatement update = connection.prepareStatement(RECORD_FAILURES)) {
+            update.setObject(1, errorsByRowId.keySet().toArray(Long[]::new));
+            // PostgreSQL's text cannot hold NUL, which an error can quote from a header.
+            update.setObject(
+                    2,
+                    errorsByRowId.values().stream()
+                            .map(error -> error.replace('\0', '?'))
+                            .toArray(String[]::new));
+            update.executeUpdate();
+        }
+    }
+
+    /** Returns the number of deleted rows. */
+    int deleteExpiredRows(Duration retention, int maxRowCount) throws SQLException {
+        try (PreparedStatement delete = connection.prepareStatement(DELETE_EXPIRED_ROWS)) {
+            delete.setLong(1, retention.toMillis());
+            delete.setInt(2, maxRowCount);
+            try (ResultSet result = delete.executeQuery()) {
+                result.next();
+                return result.getInt(1);
+            }
+        }
+    }
+
+    /** Aborts the connection, so that a pool does not reuse it with this session's settings and lock. */
+    @Override
+    public void close() throws SQLException {
+        try (connection) {
+            connection.abort(Runnable::run);
+        }
+    }
+
+    private static EnqueueTaskRequest decodeRequest(ResultSet row) throws SQLException {
+        try {
+            var request = EnqueueTaskRequest.newBuilder()
+                    .mergeFrom(row.getBytes("options"))
+                    .setQueue(row.getString("queue"))
+                    .setTaskKey(row.getString("task_key"))
+                    .setPayload(ByteString.copyFrom(row.getBytes("payload")));
+            String orderingKey = row.getString("ordering_key");
+            return (orderingKey == null ? request : request.setOrderingKey(orderingKey)).build();
+        } catch (InvalidProtocolBufferException e) {
+            throw new SQLException("the options of the row id=" + row.getLong("id") + " are malformed", e);
+        }
+    }
+}

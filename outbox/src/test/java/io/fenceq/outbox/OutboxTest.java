@@ -1,0 +1,313 @@
+package io.fenceq.outbox;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.client.ClientOptions;
+import io.fenceq.client.FenceqClient;
+import io.fenceq.client.Task;
+import io.fenceq.client.TaskRequest;
+import io.fenceq.client.WorkerOptions;
+import io.fenceq.embedded.EmbeddedServer;
+import io.fenceq.store.postgres.LocalPostgres;
+import io.fenceq.store.testing.RequiresPostgres;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
+
+@RequiresPostgres
+@Timeout(120)
+class OutboxTest {
+    private static final String IS_DRAINED = "SELECT count(*) = 0 FROM fenceq_outbox";
+    private static final String HAS_RELAY_LOCK = "SELECT count(*) = 1 FROM pg_locks WHERE locktype = 'advisory'";
+
+    private static LocalPostgres postgres;
+    private static EmbeddedServer server;
+    private static FenceqClient client;
+    private static final PGSimpleDataSource DATA_SOURCE = new PGSimpleDataSource();
+
+    private final List<OutboxRelay> relays = new ArrayList<>();
+    private Connection connection;
+    /** Has its own ordering group, of the same name. */
+    private String queue;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws Exception {
+        postgres = new LocalPostgres();
+        postgres.startAsPrimary();
+        DATA_SOURCE.setUrl(postgres.getUrl("postgres") + "&ApplicationName=relay");
+        server = EmbeddedServer.start(directory, "127.0.0.1:0", Throwable::printStackTrace);
+        client = FenceqClient.connect(server.getAddress());
+    }
+
+    @AfterAll
+    static void stopServers() {
+        client.close();
+        server.close();
+        postgres.close();
+    }
+
+    @BeforeEach
+    void createSchema(TestInfo test) throws SQLException {
+        connection = postgres.openConnection("postgres");
+        executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        Outbox.createSchema(connection);
+        queue = test.getTestMethod().orElseThrow().getName();
+        client.createQueue(queue, queue);
+    }
+
+    @AfterEach
+    void closeConnections() throws Exception {
+        stopRelays();
+        connection.close();
+    }
+
+    @Test
+    void relaysOnlyCommittedTasksWithTheirHeaders() throws Exception {
+        startRelay();
+        try (Connection transaction = beginTransaction()) {
+            Outbox.addTask(transaction, queue, createTask("account-1", "rolled-back"));
+            transaction.rollback();
+            Outbox.addTask(transaction, queue, createTask("account-1", "charge").withHeader("tenant", "acme"));
+            transaction.commit();
+        }
+        Task charge = receiveTasks(1, queue).get(0);
+        Outbox.addTask(connection, queue, TaskRequest.of("unordered", "text"));
+
+        assertEquals(List.of("charge", "account-1"), List.of(charge.taskKey(), charge.orderingKey()));
+        assertEquals(Map.of("tenant", "acme"), charge.headers());
+        assertEquals("text", receiveTasks(1, queue).get(0).payload().toStringUtf8());
+    }
+
+    @Test
+    void keepsCommitOrderOfConcurrentTransactions() throws Exception {
+        // The first round creates the key's row, and the second finds it.
+        for (String round : List.of("1", "2")) {
+            try (Connection first = beginTransaction()) {
+                Outbox.addTask(first, queue, createTask("account-2", "charge-" + round));
+                var refund = new FutureTask<>(() -> {
+                    Outbox.addTask(connection, queue, createTask("account-2", "refund-" + round));
+                    return true;
+                });
+                new Thread(refund).start();
+                postgres.waitUntilTrue("SELECT count(*) = 1 FROM pg_locks WHERE NOT granted");
+                Outbox.addTask(first, queue, createTask("account-2", "fee-" + round));
+                first.commit();
+                refund.get();
+            }
+        }
+        startRelay();
+
+        assertEquals(List.of("charge-1", "fee-1", "refund-1", "charge-2", "fee-2", "refund-2"), receiveTaskKeys(6));
+    }
+
+    /** The server's lock table has about 13,000 entries. */
+    @Test
+    void addsMoreAccountsInOneTransactionThanServerHasLocks() throws Exception {
+        Outbox.addTasks(
+                connection,
+                queue,
+                IntStream.range(0, 20_000)
+                        .mapToObj(index -> createTask("account-" + index, "payout-" + index))
+                        .toList());
+        startRelay();
+
+        postgres.waitUntilTrue("SELECT count(*) = 20000 FROM fenceq_outbox_relayed");
+        assertTrue(client.getTask(queue, "payout-19999", "account-19999").getTaskId() > 0);
+    }
+
+    @Test
+    void relaysOtherAccountBeforeBacklogOfBusyAccount() throws Exception {
+        Outbox.addTasks(connection, queue, createTasks("account-3", 10_000));
+        Outbox.addTask(connection, queue, createTask("account-4", "other"));
+        startRelay();
+
+        postgres.waitUntilTrue(IS_DRAINED);
+        assertTrue(client.getTask(queue, "other", "account-4").getTaskId()
+                < client.getTask(queue, "account-3/2000", "account-3").getTaskId());
+    }
+
+    @Test
+    void holdsBackOnlySuccessorsOfRefusedRowUntilItIsDeleted() throws Exception {
+        client.enqueueTask(queue, TaskRequest.of("account-5/3", "another payload"));
+        receiveTasks(1, queue);
+        Outbox.addTasks(connection, queue, createTasks("account-5", 1_100));
+        Outbox.addTask(connection, queue, createTask("account-6", "other"));
+        startRelay();
+
+        postgres.waitUntilTrue("""
+                SELECT failure_count > 1 AND last_error LIKE '%TASK_KEY_CONFLICT%'
+                  AND (SELECT count(*) = 4 FROM fenceq_outbox_relayed)
+                FROM fenceq_outbox WHERE task_key = 'account-5/3'""");
+        executeSql(
+                "DELETE FROM fenceq_outbox WHERE task_key = 'account-5/3' OR (id > 6 AND ordering_key = 'account-5')");
+
+        assertEquals(
+                List.of("account-5/0", "account-5/1", "account-5/2", "account-5/4", "account-5/5"),
+                receiveTaskKeys(6).stream().filter(key -> !key.equals("other")).toList());
+    }
+
+    @Test
+    void relaysKeyInOrderAfterItsQueueIsCorrected() throws Exception {
+        Outbox.addTask(connection, "mistyped", createTask("account-7", "charge"));
+        Outbox.addTask(connection, queue, createTask("account-7", "refund"));
+        startRelay();
+        postgres.waitUntilTrue("SELECT max(failure_count) > 1 AND count(*) = 2 FROM fenceq_outbox");
+
+        executeSql("UPDATE fenceq_outbox SET queue = '" + queue + "'");
+
+        assertEquals(List.of("charge", "refund"), receiveTaskKeys(2));
+    }
+
+    @Test
+    void keepsOrderAcrossQueuesWhileRelaysLoseTheirConnections() throws Exception {
+        String secondQueue = queue + "-second";
+        client.createQueue(secondQueue, queue);
+        startRelay();
+        startRelay();
+        var random = new Random(1);
+        int taskCount = 600;
+        for (int index = 0; index < taskCount; index++) {
+            Outbox.addTask(
+                    connection,
+                    random.nextBoolean() ? queue : secondQueue,
+                    createTask("account-" + random.nextInt(8), Integer.toString(index)));
+            if (index % 150 != 100) continue;
+            postgres.waitUntilTrue(HAS_RELAY_LOCK);
+            executeSql("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory'");
+        }
+
+        Map<String, Integer> lastIndexByKey = new HashMap<>();
+        for (Task task : receiveTasks(taskCount, queue, secondQueue)) {
+            int index = Integer.parseInt(task.taskKey());
+            assertTrue(lastIndexByKey.getOrDefault(task.orderingKey(), -1) < index, "index=" + index);
+            lastIndexByKey.put(task.orderingKey(), index);
+        }
+    }
+
+    @Test
+    void replaysTasksAheadOfLaterRowsOnlyWithoutRelay(@TempDir Path directory) throws Exception {
+        Outbox.addTask(connection, queue, createTask("account-8", "in-backup"));
+        startRelay();
+        postgres.waitUntilTrue(IS_DRAINED);
+        Instant backupTime = Instant.now();
+        Outbox.addTask(connection, queue, createTask("account-8", "charge"));
+        postgres.waitUntilTrue(IS_DRAINED);
+        assertFails("stop all relays first", () -> Outbox.replayTasks(connection, backupTime));
+        stopRelays();
+        Outbox.addTask(connection, queue, createTask("account-8", "refund"));
+
+        assertEquals(1, Outbox.replayTasks(connection, backupTime));
+
+        try (var restored = EmbeddedServer.start(directory, "127.0.0.1:0", Throwable::printStackTrace);
+                var restoredClient = FenceqClient.connect(restored.getAddress())) {
+            restoredClient.createQueue(queue, queue);
+            relays.add(OutboxRelay.start(DATA_SOURCE, ClientOptions.of(List.of(restored.getAddress()))));
+            postgres.waitUntilTrue(IS_DRAINED);
+            assertTrue(restoredClient.getTask(queue, "charge", "account-8").getTaskId()
+                    < restoredClient.getTask(queue, "refund", "account-8").getTaskId());
+        }
+    }
+
+    @Test
+    void deletesOnlyExpiredRowsAndRefusesTheirReplay() throws Exception {
+        Outbox.addTasks(connection, queue, List.of(createTask("old", "old"), createTask("recent", "recent")));
+        startRelay();
+        postgres.waitUntilTrue(IS_DRAINED);
+
+        executeSql("""
+                UPDATE fenceq_outbox_relayed
+                SET relayed_at = now() - CASE task_key WHEN 'old' THEN interval '8 days' ELSE interval '6 days' END""");
+
+        postgres.waitUntilTrue("SELECT array_agg(ordering_key)::text = '{recent}' FROM fenceq_outbox_keys");
+        stopRelays();
+        assertFails(
+                "have expired",
+                () -> Outbox.replayTasks(connection, Instant.now().minus(Duration.ofDays(9))));
+        assertEquals(1, Outbox.replayTasks(connection, Instant.now().minus(Duration.ofDays(7))));
+    }
+
+    @Test
+    void keepsExistingSchemaAndRefusesUnknownVersion() throws Exception {
+        Outbox.addTask(connection, queue, createTask("account-9", "kept"));
+        Outbox.createSchema(connection);
+        executeSql("UPDATE fenceq_outbox_state SET version = 99");
+
+        assertFails("schema version 99", () -> Outbox.createSchema(connection));
+        assertFails("schema version 99", this::startRelay);
+        postgres.waitUntilTrue("SELECT count(*) = 1 FROM fenceq_outbox");
+    }
+
+    private void startRelay() throws SQLException {
+        relays.add(OutboxRelay.start(DATA_SOURCE, ClientOptions.of(List.of(server.getAddress()))));
+    }
+
+    private void stopRelays() throws Exception {
+        relays.forEach(OutboxRelay::close);
+        relays.clear();
+        postgres.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'relay'");
+    }
+
+    private List<String> receiveTaskKeys(int taskCount) throws Exception {
+        return receiveTasks(taskCount, queue).stream().map(Task::taskKey).toList();
+    }
+
+    /** Returns the tasks in the order of their hand-outs. */
+    private static List<Task> receiveTasks(int taskCount, String... queues) throws Exception {
+        BlockingQueue<Task> handledTasks = new LinkedBlockingQueue<>();
+        List<Task> tasks = new ArrayList<>();
+        try (var unused = client.startWorker(List.of(queues), WorkerOptions.getDefaults(), handledTasks::add)) {
+            while (tasks.size() < taskCount) tasks.add(handledTasks.take());
+        }
+        return tasks;
+    }
+
+    private static TaskRequest createTask(String orderingKey, String taskKey) {
+        return TaskRequest.of(taskKey, new byte[] {1}).withOrderingKey(orderingKey);
+    }
+
+    private static List<TaskRequest> createTasks(String orderingKey, int taskCount) {
+        return IntStream.range(0, taskCount)
+                .mapToObj(index -> createTask(orderingKey, orderingKey + "/" + index))
+                .toList();
+    }
+
+    private static Connection beginTransaction() throws SQLException {
+        Connection transaction = postgres.openConnection("postgres");
+        transaction.setAutoCommit(false);
+        return transaction;
+    }
+
+    private static void assertFails(String expectedText, Executable action) {
+        String message = assertThrows(SQLException.class, action).getMessage();
+        assertTrue(message.contains(expectedText), message);
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}

@@ -274,7 +274,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
 - [One store group could hold all worker slots](store-group-holds-worker-slots.md)
 - [Opening streams in bulk delayed other calls](stream-flood-delays-calls.md)
-- [Polls of many evicted, rate-limited queues fail](polls-of-evicted-rate-limited-queues.md)
+- [Polls of many evicted, rate-limited queues failed](polls-of-evicted-rate-limited-queues.md)
 - [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
 - [Rankings omitted the counts of idle partitions](rankings-omitted-idle-partitions.md)
 - [Restarts after a move of all volumes needed an operator](restart-after-survey-of-copies.md)

@@ -1,14 +1,19 @@
-# Polls of many evicted, rate-limited queues fail
+# Polls of many evicted, rate-limited queues failed
 
 **Found by** an independent tester (a model).
 
 **How it showed.** With a limit of 512 partitions, 1,000 queues without permits and a store round trip of 10 ms, each poll got `UNAVAILABLE` 5 s after its wait.
 
-**Cause.** By reading: `EvictedQueues.resumeOldestQueues` resumes queues faster than they are loaded and suspended again, so the selector always awaits a page.
+**Cause.** Only a load and a permit request tell whether an evicted partition has a permit, and a refusal holds for at most 1 s. `EvictedQueues` resumes queues faster than they are examined,
+so the selector always had a partition that might yield a task, and the poll never had its evidence that none is ready.
 
-**Fix.** **Open.** An attempt paused the resume timer for a poll that finds nothing, and aligned the permit retries. It helped in a model of the owner, but on real processes the first poll of
-4,000 queues still failed in three of three runs, and other queues waited for up to 5 s. It was dropped.
+| Option | Result |
+|---|---|
+| Pause the resume timer for a poll that finds nothing, and align the permit retries | It helped in a model of the owner. On real processes the first poll of 4,000 queues still failed in three of three runs, and other queues waited for up to 5 s. |
+| Suspend each queue until its bucket can have a token | Not built. The first poll after a takeover would still have to examine every queue, and a shared limit resumes all its queues at once. |
+| Bound the wait: 1 s after its wait, a poll sends probes that ignore rate-limited queues at owners with evicted partitions | Chosen. The time does not depend on the number of queues. |
 
-**Cost.** None.
+**Cost.** Such an empty poll takes 1 s longer than its wait. It can miss a task whose queue has a permit but has not been examined yet, which a later poll gets. Queues without a limit, and all queues of an owner
+without evicted partitions, are awaited as before.
 
-**Test.** None yet.
+**Test.** `EvictedRateLimitScenarioTest`. Three cases get `UNAVAILABLE` without the fix, and the other two fail if the new probes ignore every task.

@@ -74,6 +74,18 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         return pullsById.values().stream().anyMatch(pull -> pull.getPull().getSessionId() == sessionId);
     }
 
+    /**
+     * Only a load and a permit request tell whether an evicted partition has a permit, and the answer holds for at most 1 s.
+     * With many rate-limited queues, some are therefore always being examined, and a poll that awaited them would never end.
+     */
+    private boolean hasTasksForOverduePoll(Subscriber subscriber, long sessionId) {
+        boolean includesRateLimited = owner.resources.partitions.evictedQueues.isEmpty();
+        return subscriber.subscription.selectors.stream()
+                        .anyMatch(selector -> selector.mayHaveTasks(includesRateLimited))
+                || pullsById.values().stream()
+                        .anyMatch(pull -> pull.getPull().getSessionId() == sessionId && pull.hasReservedCredits());
+    }
+
     void removePull(long pullId) {
         pullsById.remove(pullId);
     }
@@ -115,7 +127,9 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());
-            boolean hasTasks = subscriber.subscription.answerProbe(subscriber);
+            boolean hasTasks = probe.getOverdueSessionId() == 0
+                    ? subscriber.subscription.answerProbe(subscriber)
+                    : hasTasksForOverduePoll(subscriber, probe.getOverdueSessionId());
             OwnerFrame.Builder answer = append().addAnsweredProbeIds(probe.getProbeId());
             if (hasTasks) answer.addProbeIdsWithTasks(probe.getProbeId());
             if (!probe.getShardsList().stream().allMatch(owner::isShardOpen)

@@ -54,6 +54,10 @@ final class PendingPull implements LeaseGrant {
         return unusedCredits == 1;
     }
 
+    boolean hasReservedCredits() {
+        return reservedCredits > 0;
+    }
+
     boolean hasTasks() {
         return leasedBytes > 0;
     }

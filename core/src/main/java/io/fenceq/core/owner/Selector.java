@@ -10,6 +10,8 @@ import io.fenceq.protocol.v1.TaskState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +241,15 @@ final class Selector {
             dispatcher.index.removePartition(partition);
         }
         return null;
+    }
+
+    /** Returns whether a partition is dispatchable, loading or evicted with ready tasks. It may visit all of them. */
+    boolean mayHaveTasks(boolean includesRateLimited) {
+        Predicate<QueuePartition> isIncluded = partition -> includesRateLimited || !partition.hasRateLimit();
+        return loadingPartitions.stream().anyMatch(isIncluded)
+                || evictedQueues.stream().anyMatch(queue -> includesRateLimited || !queue.hasRateLimit())
+                || Stream.concat(readyPartitions.stream(), slowPartitions.stream())
+                        .anyMatch(isIncluded.and(partition -> partition.readyTasks.isDispatchable()));
     }
 
     long estimateReadyTasks() {

@@ -37,6 +37,10 @@ final class PollProbes {
     private @Nullable List<QueueRoute> routes;
 
     private List<Long> sessionIds = List.of();
+
+    /** See {@link Probe#getOverdueSessionId}. */
+    private long overdueSessionId;
+
     private @Nullable Problem refusal;
     private long retryDelayNanos = 10 * MILLISECOND;
     private int pendingCount;
@@ -79,6 +83,14 @@ final class PollProbes {
         sendProbes();
     }
 
+    /** Returns new probes for the same queues. They are repeated until no owner has tasks that the overdue poll must await. */
+    PollProbes sendOverdueProbes(long sessionId) {
+        var probes = new PollProbes(pools, pool, routes, expectedQueueId);
+        probes.overdueSessionId = sessionId;
+        probes.sendProbes();
+        return probes;
+    }
+
     void sendProbes() {
         long currentViewVersion = pools.router.membership.getView().version();
         boolean wasRepeat = isRepeat;
@@ -105,7 +117,10 @@ final class PollProbes {
             DispatchRequests.of(link)
                     .pollsByProbeId
                     .put(probe.setProbeId(pools.createId()).getProbeId(), this);
-            link.append().addProbes(probe.setPoolId(pool.id).addAllSessionIds(sessionIds));
+            link.append()
+                    .addProbes(probe.setPoolId(pool.id)
+                            .addAllSessionIds(sessionIds)
+                            .setOverdueSessionId(overdueSessionId));
         });
         subscriptionVersion = pool.subscriptions.getVersion();
         onAnswered(true);
@@ -125,13 +140,18 @@ final class PollProbes {
     }
 
     void recordOwnerWithTasks(long ownerId) {
-        ownerIdsWithTasks.add(ownerId);
-        needsRepeat = true;
+        if (overdueSessionId != 0) {
+            // No announcement follows, so the retry timer repeats the probes.
+            hasMissedShard = true;
+        } else {
+            ownerIdsWithTasks.add(ownerId);
+            needsRepeat = true;
+        }
     }
 
     void onAnswered(boolean isComplete) {
         hasMissedShard |= !isComplete;
-        needsRepeat |= !isRepeat && pool.hasAnnouncedTasks();
+        needsRepeat |= overdueSessionId == 0 && !isRepeat && pool.hasAnnouncedTasks();
         if (--pendingCount > 0 || isClosed) return;
         pools.markChanged(pool);
         if (!hasMissedShard) return;

@@ -2,6 +2,7 @@ package io.fenceq.core.gateway.dispatch;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.routing.QueueRoute;
@@ -60,6 +61,10 @@ final class PollSession extends Session {
     /** When the poll returns its tasks without awaiting its outstanding pull. */
     private long returnDeadlineNanos = Long.MAX_VALUE;
 
+    /** Sent if the poll has no task at {@link #probeDeadlineNanos}. */
+    private @Nullable PollProbes overdueProbes;
+
+    private boolean areOverdueProbesComplete;
     private int remainingTasks;
     private long remainingBytes = MAX_RESPONSE_BYTES;
     private int productivePullCount;
@@ -129,7 +134,12 @@ final class PollSession extends Session {
         hasVisitedOwners = nowNanos >= waitDeadlineNanos
                 && !pool.hasAnnouncedTasks()
                 && (tasks.isEmpty() ? pulls.isEmpty() && probes.checkComplete() : probes.areAnswered());
-        boolean isDone = hasVisitedOwners || nowNanos >= getSearchDeadlineNanos();
+        if (!hasVisitedOwners && !areOverdueProbesComplete && nowNanos >= probeDeadlineNanos && tasks.isEmpty()) {
+            if (overdueProbes == null) overdueProbes = probes.sendOverdueProbes(id);
+            areOverdueProbesComplete = overdueProbes.checkComplete();
+            if (areOverdueProbesComplete) pulls.forEach(OutstandingPull::recall);
+        }
+        boolean isDone = hasVisitedOwners || areOverdueProbesComplete || nowNanos >= getSearchDeadlineNanos();
         long pullDeadlineNanos = Math.min(returnDeadlineNanos, probeDeadlineNanos + PULL_TIMEOUT_NANOS);
         if (pulls.isEmpty() ? isDone : nowNanos >= pullDeadlineNanos) {
             finish();
@@ -157,6 +167,7 @@ final class PollSession extends Session {
     /** Returns why the finished poll must not return an empty result, or null if it may. */
     @Nullable
     Problem findProblem() {
+        if (areOverdueProbesComplete) return requireNonNull(overdueProbes).findProblem();
         Problem problem = probes.findProblem();
         if (problem != null || hasVisitedOwners) return problem;
         return Problems.create(ErrorCode.UNAVAILABLE, "the poll's queues had ready tasks, but none was leased in time");
@@ -167,6 +178,7 @@ final class PollSession extends Session {
         isFinished = true;
         timer.cancel();
         probes.close();
+        if (overdueProbes != null) overdueProbes.close();
         pool.unwatchPoll(this);
         pool.addCredits(this, -freeCredits);
         List.copyOf(pulls).forEach(OutstandingPull::withdraw);
@@ -230,6 +242,7 @@ final class PollSession extends Session {
         if (isFinished) return;
         if (!tasks.isEmpty()) productivePullCount++;
         if (remainingTasks == 0
+                || areOverdueProbesComplete
                 || remainingBytes <= 0
                 || productivePullCount == (mayWait ? 1 : MAX_PRODUCTIVE_PULLS)
                 || getNanos() >= getSearchDeadlineNanos()) {

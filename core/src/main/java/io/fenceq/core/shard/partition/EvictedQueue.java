@@ -38,6 +38,7 @@ public final class EvictedQueue {
     private int oldestShardId = -1;
 
     private boolean isPaused;
+    private boolean hasRateLimit;
     private @Nullable RecentFailures recentFailures;
     private LongBackoffs longBackoffs = LongBackoffs.EMPTY;
 
@@ -75,6 +76,10 @@ public final class EvictedQueue {
             action.accept(queues.getStorage(getShardId(index)));
     }
 
+    public boolean hasRateLimit() {
+        return hasRateLimit;
+    }
+
     /** See {@link QueuePartition#getReportedFailureCount}. */
     public int getReportedFailureCount(long nowNanos) {
         return Math.max(getRecentFailureCount(nowNanos), longBackoffs.getMaxFailureCount(nowNanos));
@@ -90,6 +95,7 @@ public final class EvictedQueue {
 
     void addToBacklog(QueuePartition partition) {
         isPaused = partition.isPaused();
+        hasRateLimit = partition.hasRateLimit();
         long nowNanos = partition.partitions.storage.context.getNanos();
         if (partition.getRecentFailureCount() >= getRecentFailureCount(nowNanos))
             recentFailures = partition.recentFailures;

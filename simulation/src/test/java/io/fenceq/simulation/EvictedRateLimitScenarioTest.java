@@ -21,7 +21,7 @@ class EvictedRateLimitScenarioTest {
     private static final int QUEUE_COUNT = 150;
     private static final String UNLIMITED_QUEUE = "pay.unlimited";
 
-    private final Scenario scenario = new Scenario(2, 1, 1, /* limitFactor= */ 0.05);
+    private Scenario scenario = new Scenario(2, 1, 1, /* limitFactor= */ 0.05);
 
     @ParameterizedTest
     @CsvSource({"false, 0", "false, 500", "true, 0"})
@@ -34,6 +34,25 @@ class EvictedRateLimitScenarioTest {
             assertEquals(List.of(), leaseTasks(waitMillis));
             long elapsedMillis = (scenario.scheduler.getTimeNanos() - startNanos) / MILLI;
             assertTrue(elapsedMillis < waitMillis + 1_100, "elapsedMillis=" + elapsedMillis);
+        }
+    }
+
+    /** A credit that was held for each permit request would make them sequential. */
+    @Test
+    void requestsThePermitsOfResidentQueuesConcurrently() {
+        scenario = new Scenario(2, 1);
+        createQueuesWithoutPermits(false);
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
+            scenario.scheduler.schedule(10 * MILLI, delivery);
+            return true;
+        });
+
+        for (int index = 0; index < 3; index++) {
+            scenario.scheduler.runFor(2 * SECOND);
+            long startNanos = scenario.scheduler.getTimeNanos();
+            assertEquals(List.of(), leaseTasks(0));
+            long elapsedMillis = (scenario.scheduler.getTimeNanos() - startNanos) / MILLI;
+            assertTrue(elapsedMillis < 200, "elapsedMillis=" + elapsedMillis);
         }
     }
 

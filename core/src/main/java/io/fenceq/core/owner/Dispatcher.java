@@ -219,6 +219,7 @@ final class Dispatcher {
 
     /** Runs before the subscriptions are served, so that each divides its credits among all selectors that have tasks. */
     private void updateSelectors() {
+        missedTurns.removeThrottledPartitions();
         for (int count = changedSelectors.size(); count > 0; count--) {
             Selector selector = changedSelectors.remove();
             selector.isChanged = false;
@@ -249,7 +250,10 @@ final class Dispatcher {
         if (partition == null) return false;
         if (missedTurns.isWaiting(partition)) missedTurns.holdPull(pull, partition);
         else if (!partition.readyTasks.isDispatchable()) index.removePartition(partition);
-        else pull.subscriber.subscription.missedTurns.isRegularTurn = serveTurn(partition, pull, pull);
+        else if (serveTurn(partition, pull, pull)) {
+            missedTurns.endTurn(partition);
+            pull.subscriber.subscription.missedTurns.isRegularTurn = true;
+        }
         return true;
     }
 
@@ -269,12 +273,12 @@ final class Dispatcher {
         subscription.rotateSelector(selector);
         subscription.missedTurns.isRegularTurn = false;
         PendingPull pollPull = isSlow ? null : pollTurns.findPull(partition);
-        serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull);
+        if (serveTurn(partition, pull, pollPull != null && pollPull.checkWritable() ? pollPull : pull))
+            missedTurns.removePartition(partition);
         return true;
     }
 
     /** Returns whether {@code partition} has used the turn that {@code pull} gave it, by leasing a task to {@code recipient}. */
-    @CanIgnoreReturnValue
     private boolean serveTurn(QueuePartition partition, PendingPull pull, PendingPull recipient) {
         if (!leaseTask(partition, recipient)) {
             index.markLoading(partition);
@@ -282,7 +286,6 @@ final class Dispatcher {
             return false;
         }
         index.endTurn(partition);
-        missedTurns.removePartition(partition);
         if (recipient.getPull().getAllowsPrefetch()) pollTurns.requestPull(partition);
         return true;
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.fenceq.core.shard.partition.QueuePartition;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -12,15 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The partitions that could not use their turn, because they had to wait for admission, an index page or a permit. None of
- * these lasts until the next turn, so a busy subscription would give every credit to its other partitions. It therefore
- * holds one credit for the partition that missed its turn first, until that wait ends. See docs/dispatch.md.
+ * these need last until the next turn, so a busy subscription would give every credit to its other partitions. From a
+ * partition's second miss on, it is therefore owed a credit, which is held until that wait ends. A first miss holds none, so
+ * the waits of many partitions overlap. See docs/dispatch.md.
  *
  * <p>Invariant: a subscription's held pull is held for one of its missed turns.
  */
 final class MissedTurns {
     /** The missed turns of one subscription. */
     static final class SubscriptionTurns {
-        /** In the order of their first miss since their last lease. */
+        /** The partitions that are owed a credit, oldest first. */
         private final Set<QueuePartition> partitions = new LinkedHashSet<>(2);
 
         /** The partition for which the subscription holds a pull. It is null once that partition's wait has ended. */
@@ -40,6 +42,12 @@ final class MissedTurns {
     private final Dispatcher dispatcher;
     private final SetMultimap<QueuePartition, Subscription> subscriptionsByPartition = LinkedHashMultimap.create();
 
+    /** The partitions that have missed a turn, and have been dispatchable without a lease in a regular turn since. */
+    private final Set<QueuePartition> delayedPartitions = new HashSet<>();
+
+    /** The rate-limited ones among those whose wait has just ended, possibly without a permit. */
+    private final ArrayDeque<QueuePartition> wokenPartitions = new ArrayDeque<>();
+
     /** The partitions that have not reported ready tasks since their last miss. */
     private final Set<QueuePartition> waitingPartitions = new HashSet<>();
 
@@ -48,21 +56,36 @@ final class MissedTurns {
     }
 
     void addTurn(Subscription subscription, QueuePartition partition) {
+        waitingPartitions.add(partition);
+        if (delayedPartitions.add(partition)) return;
         subscription.missedTurns.partitions.add(partition);
         subscriptionsByPartition.put(partition, subscription);
-        waitingPartitions.add(partition);
     }
 
     void endWait(QueuePartition partition) {
         if (waitingPartitions.isEmpty() || !waitingPartitions.remove(partition)) return;
+        if (partition.hasRateLimit()) wokenPartitions.add(partition);
         for (Subscription subscription : subscriptionsByPartition.get(partition)) {
             if (partition.equals(subscription.missedTurns.awaitedPartition)) stopAwaiting(subscription);
         }
     }
 
-    /** {@code partition} has leased a task, or can lease none. */
+    /** Forgets the misses of the partitions that got no permit, before their limits become available again. */
+    void removeThrottledPartitions() {
+        while (!wokenPartitions.isEmpty()) {
+            QueuePartition partition = wokenPartitions.remove();
+            if (delayedPartitions.contains(partition) && !partition.readyTasks.isDispatchable())
+                dispatcher.index.removePartition(partition);
+        }
+    }
+
+    /** {@code partition} has leased a task in a regular turn, or can lease none. */
     void removePartition(QueuePartition partition) {
-        if (subscriptionsByPartition.isEmpty()) return;
+        if (!delayedPartitions.isEmpty() && delayedPartitions.remove(partition)) endTurn(partition);
+    }
+
+    /** {@code partition} is owed no credit until its next miss. */
+    void endTurn(QueuePartition partition) {
         endWait(partition);
         for (Subscription subscription : subscriptionsByPartition.removeAll(partition)) {
             subscription.missedTurns.partitions.remove(partition);
@@ -71,10 +94,8 @@ final class MissedTurns {
     }
 
     void removeSubscription(Subscription subscription) {
-        for (QueuePartition partition : subscription.missedTurns.partitions) {
+        for (QueuePartition partition : subscription.missedTurns.partitions)
             subscriptionsByPartition.remove(partition, subscription);
-            if (!subscriptionsByPartition.containsKey(partition)) waitingPartitions.remove(partition);
-        }
         subscription.missedTurns.partitions.clear();
     }
 

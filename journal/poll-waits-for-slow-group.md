@@ -8,4 +8,7 @@
 
 **Fix.** Open. An attempt deferred slow groups for every poll. The wait disappeared, but the slow group got 2 of 40 leases.
 
+The wait cannot disappear while three promises hold: a hand-out follows its lease's commit, a poll is not empty while a task is ready, and [no queue starves](missed-turns.md). A lone poller must therefore await a slow commit
+at some time. A turn every few seconds would make that rare, but `pollsWithoutAWaitServeTheSlowGroupBesideABacklogOfTheOther` requires 5 of 40 consecutive leases from the slow group, so it was not built.
+
 **Test.** An expected failure in `SlowStoreGroupScenarioTest`.

@@ -123,7 +123,7 @@ Each file says who found the bug, its cause, the fix, its cost and its test. [Th
 - [A duplicate let the rest of its batch pass a recovery](duplicate-leads-batch-past-recovery.md)
 - [A failed restore left an empty cluster](failed-restore-left-empty-cluster.md)
 - [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
-- [A group kept no leader while every fsync took over 1 s (open)](elections-on-slow-disks.md)
+- [A group kept no leader while every fsync took over 1 s](elections-on-slow-disks.md)
 - [A group reused task IDs after the catalog lost its deletion](lost-deletion-reuses-task-ids.md)
 - [A group that was deleted after a recovery reused task IDs](deletion-after-recovery-reuses-task-ids.md)
 - [A half-closed HTTP/1 connection gets no response](half-closed-request.md)

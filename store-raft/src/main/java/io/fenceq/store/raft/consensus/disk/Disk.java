@@ -6,6 +6,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.fenceq.store.raft.consensus.common.Ticks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 public class Disk {
     /** The version of every file in the consensus directory. */
     public static final int FORMAT_VERSION = 1;
+
+    private final SlowDiskAllowance allowance = new SlowDiskAllowance();
+
+    /** Follows the duration of {@link #writeRecord}. */
+    public final SlowDiskAllowance getAllowance() {
+        return allowance;
+    }
 
     public void syncFile(FileChannel file) throws IOException {
         file.force(false);
@@ -55,6 +63,7 @@ public class Disk {
 
     /** Atomically replaces {@code path} with a checksum, the format version and {@code message}. */
     public final void writeRecord(Path path, MessageLite message) throws IOException {
+        long startMillis = Ticks.getMonotonicMillis();
         ByteBuffer bytes = ByteBuffer.allocate(8 + message.getSerializedSize());
         bytes.putInt(0).putInt(FORMAT_VERSION).put(message.toByteArray());
         bytes.putInt(0, computeCrc(bytes.slice(4, bytes.capacity() - 4)));
@@ -68,6 +77,7 @@ public class Disk {
             syncFile(file);
         }
         renameFile(temporaryPath, path);
+        allowance.recordWrite(Ticks.getMonotonicMillis() - startMillis);
     }
 
     /** Reads what {@link #writeRecord} wrote, or returns null if {@code path} does not exist. */

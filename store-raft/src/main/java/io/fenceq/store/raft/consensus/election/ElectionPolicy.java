@@ -5,6 +5,7 @@ import io.fenceq.store.raft.consensus.common.Ticks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +36,7 @@ public final class ElectionPolicy {
 
     private final String nodeName;
     private final Predicate<String> isAlive;
+    private final IntSupplier diskAllowanceMillis;
     private final Map<String, Long> requestMillisByPeer = new HashMap<>();
     private final AdaptiveTimeout silenceTimeout;
 
@@ -46,7 +48,8 @@ public final class ElectionPolicy {
     private String preferredCandidate = "";
     private long preferredSinceNanos = System.nanoTime() - TIE_BREAK_PERIOD_NANOS;
 
-    public ElectionPolicy(String nodeName, Predicate<String> isAlive, long nowMillis) {
+    public ElectionPolicy(String nodeName, Predicate<String> isAlive, IntSupplier diskAllowanceMillis, long nowMillis) {
+        this.diskAllowanceMillis = diskAllowanceMillis;
         this.nodeName = nodeName;
         this.isAlive = isAlive;
         lastRequestMillis = nowMillis;
@@ -89,11 +92,12 @@ public final class ElectionPolicy {
     }
 
     /**
-     * Returns the time to add to the timeouts after elections without a winner. An election needs three fsyncs in a row,
-     * so on slow disks a fixed timeout would end every one of them.
+     * Returns the time to add to the timeouts after elections without a winner, and while this replica's disk is slow. An
+     * election needs three fsyncs in a row, so on slow disks a fixed timeout would end every one of them.
      */
     public synchronized int getBackoffMillis() {
-        return Math.min(Math.max(0, unresolvedElectionCount - 1), MAX_BACKOFF_STEPS) * BACKOFF_STEP_MILLIS;
+        return Math.min(Math.max(0, unresolvedElectionCount - 1), MAX_BACKOFF_STEPS) * BACKOFF_STEP_MILLIS
+                + diskAllowanceMillis.getAsInt();
     }
 
     public synchronized int getTimeoutMillis(long nowMillis) {
@@ -102,7 +106,7 @@ public final class ElectionPolicy {
         if (isFollower && !isAlive.test(expectedLeader)) return DISCONNECTED_LEADER_TIMEOUT_MILLIS;
         // If all peers are silent, this process is the likelier cause.
         return isFollower && unresolvedElectionCount == 0 && !silenceTimeout.isLate(nowMillis - lastRequestMillis)
-                ? (int) silenceTimeout.getTimeoutMillis(nowMillis)
+                ? (int) silenceTimeout.getTimeoutMillis(nowMillis) + diskAllowanceMillis.getAsInt()
                 : SILENT_LEADER_TIMEOUT_MILLIS + getBackoffMillis();
     }
 

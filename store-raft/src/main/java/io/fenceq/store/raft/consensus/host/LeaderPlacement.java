@@ -71,6 +71,7 @@ final class LeaderPlacement {
         if (preferredLeader == null
                 || preferredLeader.equals(slowNodeName)
                 || !leadership.isLeader()
+                || !poller.hasFastDisk(preferredLeader)
                 || !isCaughtUp(preferredLeader)) {
             preferredLeaderStableTicks = 0;
         } else if (++preferredLeaderStableTicks
@@ -82,7 +83,7 @@ final class LeaderPlacement {
 
     /** A transfer stops the group until its target has the whole log, so a slow leader is better than a lagging one. */
     private void yieldAsSlowNode() {
-        if (leadership.isLeader() && tickCount >= nextYieldTick && transferLeadership(poller::isNodeCaughtUp))
+        if (leadership.isLeader() && tickCount >= nextYieldTick && transferToFastDisk(poller::isNodeCaughtUp))
             nextYieldTick = tickCount + STABLE_TICKS_BEFORE_TRANSFER;
     }
 
@@ -95,7 +96,7 @@ final class LeaderPlacement {
             diskLagTicks = 0;
             followerProgressToReach =
                     network.getPeers().stream().map(Peer::getProgress).reduce(Positions.ZERO, Positions::max);
-        } else if (++diskLagTicks % MAX_DISK_LAG_TICKS == 0 && transferLeadership()) {
+        } else if (++diskLagTicks % MAX_DISK_LAG_TICKS == 0 && transferToFastDisk(poller::isPeerIntact)) {
             LOG.warn(
                     "Group {}: handing leadership over, because the disk is {} ms behind a follower's",
                     context.group(),
@@ -114,6 +115,11 @@ final class LeaderPlacement {
     /** Starts to transfer leadership to the most advanced follower. Returns false if there is none to transfer to. */
     boolean transferLeadership() {
         return transferLeadership(poller::isPeerIntact);
+    }
+
+    /** An election on slow disks stops the group for several fsyncs, and a leader with such a disk gains nothing. */
+    private boolean transferToFastDisk(Predicate<String> isEligible) {
+        return transferLeadership(isEligible.and(poller::hasFastDisk));
     }
 
     private boolean transferLeadership(Predicate<String> isEligible) {

@@ -213,8 +213,10 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private GroupStatus.Builder createStatus() {
         Running current = running;
-        GroupStatus.Builder status =
-                recovery.createOwnStatus().setIsLeader(isLeader()).setIsNodeCaughtUp(catchUpLog.isNodeCaughtUp());
+        GroupStatus.Builder status = recovery.createOwnStatus()
+                .setIsLeader(isLeader())
+                .setIsNodeCaughtUp(catchUpLog.isNodeCaughtUp())
+                .setIsDiskSlow(context.tuning().disk().getAllowance().getMillis() > 0);
         if (current != null)
             current.catchUp()
                     .addToStatus(status.setAppliedIndex(current.applier().getAppliedIndex())

@@ -71,7 +71,11 @@ public final class RaftNode implements MemberChanges.Leader {
         this.storage = storage;
         this.recovery = recovery;
         this.network = network;
-        this.electionPolicy = new ElectionPolicy(context.getNodeName(), this::isPeerAlive, Ticks.getMonotonicMillis());
+        this.electionPolicy = new ElectionPolicy(
+                context.getNodeName(),
+                this::isPeerAlive,
+                context.tuning().disk().getAllowance()::getMillis,
+                Ticks.getMonotonicMillis());
         // The library keeps static registries by group ID. Requests are routed by connection, so the ID can be local.
         String groupId = "group" + context.group() + "-" + INSTANCE_COUNT.incrementAndGet();
         this.executor = new EventLoopExecutor(context);

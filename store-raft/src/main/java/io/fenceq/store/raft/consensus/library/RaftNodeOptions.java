@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.NodeNames;
 import io.fenceq.store.raft.consensus.common.Ticks;
+import io.fenceq.store.raft.consensus.disk.SlowDiskAllowance;
 import io.fenceq.store.raft.consensus.election.ElectionPolicy;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
@@ -35,6 +36,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
     private static final int QUEUE_CAPACITY = 4_096;
 
     private final GroupStorage storage;
+    private final SlowDiskAllowance diskAllowance;
     private final Supplier<SnapshotStorage> snapshotStorage;
     private final RaftRpcAdapter.RequestSender sender;
     private volatile @Nullable ElectionPolicy electionPolicy;
@@ -48,6 +50,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
             ReplicationWindow window,
             RaftRpcAdapter.RequestSender sender) {
         this.storage = storage;
+        diskAllowance = context.tuning().disk().getAllowance();
         this.snapshotStorage = snapshotStorage;
         this.sender = sender;
         setServiceFactory(this);
@@ -108,7 +111,7 @@ final class RaftNodeOptions extends NodeOptions implements RaftRpcAdapter.Reques
     /** A leader steps down when it has not heard from a majority for this long. No read relies on it. */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-        return ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS;
+        return ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS + diskAllowance.getMillis();
     }
 
     @Override

@@ -91,7 +91,7 @@ public final class Peer implements ConnectionListener {
 
     /** Returns false once the connection has closed, or no answer has come for an election timeout. May be called on any thread. */
     public boolean isAlive() {
-        return isConnected && silentTicks < MAX_ALIVE_SILENT_TICKS;
+        return isConnected && silentTicks < MAX_ALIVE_SILENT_TICKS + network.getDiskAllowanceTicks();
     }
 
     /** Returns whether the peer has answered within the last few ticks. */
@@ -133,7 +133,7 @@ public final class Peer implements ConnectionListener {
             attemptedAddress =
                     alternativeAddress != null && address.equals(attemptedAddress) ? alternativeAddress : address;
             connection = network.connect(this, attemptedAddress);
-        } else if (silentTicks >= MAX_SILENT_TICKS) {
+        } else if (silentTicks >= MAX_SILENT_TICKS + network.getDiskAllowanceTicks()) {
             connection.close();
         } else {
             int tickCount = silentTicks;

@@ -10,6 +10,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.store.raft.consensus.NodeNames;
 import io.fenceq.store.raft.consensus.common.ErrorResponses;
+import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.status.PeerLinks;
 import io.fenceq.transport.Addresses;
@@ -74,6 +75,11 @@ public final class PeerNetwork implements ConnectionListener, PeerLinks {
         context.options().peers().forEach((name, address) -> peersByName.put(name, new Peer(this, name, address)));
         peersByName.remove(context.getNodeName());
         context.identity().getLearnedAddresses().forEach(this::recordAddress);
+    }
+
+    /** A peer's disk is taken to be as slow as this node's. May be called on any thread. */
+    int getDiskAllowanceTicks() {
+        return context.tuning().disk().getAllowance().getMillis() / Ticks.TICK_MILLIS;
     }
 
     int getGroup() {

@@ -50,6 +50,12 @@ public final class StatusPoller {
         return getRecentStatus(peerName).getIsNodeCaughtUp();
     }
 
+    /** Returns whether the peer is responsive, and reports that an election would not wait long for its disk. */
+    public boolean hasFastDisk(String peerName) {
+        GroupStatus status = getRecentStatus(peerName);
+        return status.getCondition() != Condition.CONDITION_UNSPECIFIED && !status.getIsDiskSlow();
+    }
+
     private GroupStatus getRecentStatus(String peerName) {
         StatusResponse response = responsesByPeer.get(peerName);
         return response != null && links.isResponsive(peerName)

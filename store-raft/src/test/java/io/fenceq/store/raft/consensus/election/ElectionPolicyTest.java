@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.raft.consensus.AdaptiveTimeout;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -14,22 +13,9 @@ final class ElectionPolicyTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final Set<String> connectedPeers = new HashSet<>();
-    private final ElectionPolicy first = new ElectionPolicy("a", connectedPeers::contains, 0);
-    private final ElectionPolicy second = new ElectionPolicy("b", connectedPeers::contains, 0);
+    private final ElectionPolicy first = new ElectionPolicy("a", connectedPeers::contains, () -> 0, 0);
+    private final ElectionPolicy second = new ElectionPolicy("b", connectedPeers::contains, () -> 0, 0);
     private final long nowNanos = System.nanoTime();
-
-    /** An fsync that outlasts the timeout makes the follower depose the leader, and the backoff starts from 0 again. */
-    @Test
-    void knownIssueKeepsTheBackoffAfterTheFirstRequestOfANewLeader() {
-        connectedPeers.add("c");
-        for (int term = 1; term <= 10; term++) first.recordCandidate("c", term);
-        first.recordLeader("c");
-
-        String message = "the backoff was reset";
-        KnownIssue.expectFailure(
-                message,
-                () -> assertTrue(first.getTimeoutMillis(0) > ElectionPolicy.SILENT_LEADER_TIMEOUT_MILLIS, message));
-    }
 
     @Test
     void shortensTheTimeoutOnlyWhileTheLeaderIsDisconnected() {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.LogSegment;
@@ -16,6 +17,7 @@ import io.fenceq.store.raft.consensus.log.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -323,6 +325,26 @@ final class RecoveryTest {
                 cluster.startReplica(name);
             }
             cluster.assertNothingLost();
+        }
+    }
+
+    @Test
+    void electsAndKeepsALeaderWhileEveryFsyncOutlastsTheElectionTimeout() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            String leader = cluster.waitForLeader();
+            List<String> followers = TestCluster.getOtherNames(leader);
+            for (String name : followers)
+                cluster.getReplica(name).beforeSync =
+                        () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_100));
+            cluster.crashReplica(leader);
+
+            cluster.commitCommands(1, 100);
+            TestReplica newLeader = cluster.getReplica(cluster.waitForLeader());
+            long term = newLeader.getLog().getTerm();
+            cluster.commitCommands(3, 100);
+            assertEquals(term, newLeader.getLog().getTerm());
+            for (String name : followers) cluster.getReplica(name).beforeSync = () -> {};
         }
     }
 

@@ -8,6 +8,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
 import io.fenceq.store.raft.consensus.disk.Disk;
+import io.fenceq.store.raft.consensus.log.Tuning;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.node.NodeIdentity;
 import io.fenceq.transport.EventLoops;
@@ -79,7 +80,14 @@ class PeerNetworkTest {
         var options =
                 new ConsensusOptions(directory.resolve(name), name, "", peers, 1, "", TransportSecurity.PLAINTEXT);
         return new PeerNetwork(
-                new GroupContext(0, options, null, new NodeIdentity(options, new Disk()), eventLoop, null, null),
+                new GroupContext(
+                        0,
+                        options,
+                        Tuning.createDefaults(new Disk(), 1),
+                        new NodeIdentity(options, new Disk()),
+                        eventLoop,
+                        null,
+                        null),
                 Position::getDefaultInstance,
                 (sender, request, responder) -> responder.accept(StatusResponse.getDefaultInstance()),
                 peerName -> {});

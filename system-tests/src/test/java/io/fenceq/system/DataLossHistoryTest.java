@@ -3,6 +3,7 @@ package io.fenceq.system;
 import static io.fenceq.system.CommandOutcome.runCommand;
 import static io.fenceq.system.ReplicaSetCluster.joinAddresses;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,8 @@ import io.fenceq.client.FenceqClient;
 import io.fenceq.client.FenceqException;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.protocol.v1.CreateQueueRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetQueueRequest;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -17,10 +20,14 @@ import io.fenceq.system.ReplicaSetCluster.Replica;
 import io.fenceq.verification.dataloss.DataLoss;
 import io.fenceq.verification.dataloss.DataLossRun;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +73,69 @@ class DataLossHistoryTest {
             run.continueAfterLoss(returnToOutdatedCopies(setIndex));
         }
         run.continueAfterLoss(restoreBackup());
+        run.runSteps(STEP_COUNT);
+        run.finishRun();
+        assertTrue(run.countUndoneRequests() > 0);
+    }
+
+    /** The follower and the store's leaders stop at random, and the restore leaves out what followed its time. */
+    @Test
+    void restoresContinuousBackupToItsLastCutBeforeATime() throws Exception {
+        var random = new SplittableRandom(SEED);
+        String storeOption = "--store=" + joinAddresses(cluster.replicas);
+        String backup = directory.resolve("backup").toString();
+        run.runSteps(STEP_COUNT);
+        Instant until;
+        try (var follower = new FollowerProcess(directory, storeOption, backup)) {
+            for (int fault = 0; fault < 4; fault++) {
+                follower.startProcess();
+                follower.waitForCutAfter(Instant.now());
+                cluster.waitUntilCaughtUp();
+                // Each node leads one group.
+                cluster.stopNodes(List.of(cluster.replicas.get(random.nextInt(cluster.replicas.size()))));
+                run.runSteps(random.nextInt(STEP_COUNT));
+                if (random.nextBoolean()) follower.waitForCutAfter(Instant.now());
+                follower.killProcess();
+                cluster.startStoppedNodes();
+                run.runSteps(random.nextInt(STEP_COUNT / 2));
+            }
+            follower.startProcess();
+            follower.waitForCutAfter(Instant.now());
+            runCommand("backup", "follow", storeOption, backup).assertFailure("another `backup follow`");
+            run.runSteps(STEP_COUNT);
+            until = Instant.now();
+            client.createQueue(CreateQueueRequest.newBuilder()
+                    .setQueue("too-late")
+                    .setOrderingGroup("too-late")
+                    .build());
+            run.runSteps(STEP_COUNT);
+            follower.waitForCutAfter(Instant.now());
+            assertEquals(0, follower.readGauge("fenceq_backup_last_gap_timestamp_seconds"));
+            assertEquals(0, follower.stopProcess());
+        }
+        runCommand("backup", "verify", backup).assertSuccess("is intact");
+
+        cluster.killBroker();
+        cluster.stopNodes(cluster.replicas);
+        for (Replica replica : cluster.replicas) replica.deleteData();
+        cluster.startNewStore();
+        runCommand("backup", "follow", storeOption, backup).assertFailure("the backup of another store");
+        runCommand("backup", "restore", storeOption, backup, "--until=" + Instant.now())
+                .assertFailure("is beyond the backup");
+        CommandOutcome restore = runCommand("backup", "restore", storeOption, backup, "--until=" + until);
+        Matcher cutTime = Pattern.compile("last cut is as of (\\S+)\\.\n").matcher(restore.output());
+        assertTrue(restore.exitStatus() == 0 && cutTime.find(), restore.output());
+        long cutNanos = System.nanoTime()
+                - Duration.between(Instant.parse(cutTime.group(1)), Instant.now())
+                        .toNanos();
+        cluster.startBroker();
+        runCommand("backup", "resume", "--address=" + cluster.brokerAddress, backup)
+                .assertSuccess("The replay has ended");
+        Request query = Request.newBuilder()
+                .setGetQueue(GetQueueRequest.newBuilder().setQueue("too-late"))
+                .build();
+        assertEquals(ErrorCode.QUEUE_NOT_FOUND, sendRequest(query).getProblem().getCode());
+        run.continueAfterLoss(new DataLoss(cutNanos, shard -> true));
         run.runSteps(STEP_COUNT);
         run.finishRun();
         assertTrue(run.countUndoneRequests() > 0);

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,22 +68,58 @@ class DatabaseRecoveryTest {
             runCommand("store", "recover", storeOption, "--accept-data-loss").assertSuccess("has recovered");
             runCommand("store", "recover", storeOption, "--accept-data-loss").assertSuccess("has already recovered");
 
-            try (var cluster = startCluster("after", url);
+            checkRecoveredCluster(url, leased, lostRun, lostTaskId);
+        }
+    }
+
+    /** The procedure of docs/continuous-backup.md. */
+    @Test
+    void continuesFromAPointInTimeRecoveryOfTheDatabase() throws Exception {
+        try (var primary = new LocalPostgres();
+                var restored = new LocalPostgres()) {
+            primary.startAsPrimary();
+            restored.startArchivingOf(primary);
+            LeasedTask leased;
+            LeasedTask lostRun;
+            long lostTaskId;
+            Instant until;
+            try (var cluster = startCluster("before", primary.getUrl("postgres"));
                     var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
                 var queues = new SampleQueues(client, "");
-                queues.checkUnchanged();
-                assertEquals(List.of(), queues.leaseTasks("main", 300));
-                queues.checkReceiptPredatesRestore(leased.getReceipt());
-                assertTrue(queues.enqueueTask("main", "later", "g") > lostTaskId);
-
-                runCommand(
-                                "backup",
-                                "resume",
-                                "--address=" + cluster.getHttpAddresses().get(0))
-                        .assertSuccess("2 queues run, and 1 stay paused");
-                assertTrue(queues.isPaused("paused"));
-                assertTrue(queues.runTask("main", "ready").getAttempt() > lostRun.getAttempt());
+                leased = queues.createQueues();
+                until = Instant.now();
+                lostRun = queues.runTask("main", "ready");
+                lostTaskId = queues.enqueueTask("main", "later", "g");
             }
+            primary.waitUntilTrue("SELECT pg_switch_wal() IS NOT NULL");
+            primary.waitUntilTrue("SELECT count(*) = 0 FROM pg_ls_archive_statusdir() WHERE name LIKE '%.ready'");
+            primary.kill();
+
+            restored.startAtTime(until);
+            String url = restored.getUrl("postgres");
+            runCommand("store", "recover", "--store=" + url, "--accept-data-loss")
+                    .assertSuccess("has recovered");
+            checkRecoveredCluster(url, leased, lostRun, lostTaskId);
+        }
+    }
+
+    private void checkRecoveredCluster(String url, LeasedTask leased, LeasedTask lostRun, long lostTaskId)
+            throws Exception {
+        try (var cluster = startCluster("after", url);
+                var client = FenceqClient.connect(cluster.getHttpAddresses().get(0))) {
+            var queues = new SampleQueues(client, "");
+            queues.checkUnchanged();
+            assertEquals(List.of(), queues.leaseTasks("main", 300));
+            queues.checkReceiptPredatesRestore(leased.getReceipt());
+            assertTrue(queues.enqueueTask("main", "later", "g") > lostTaskId);
+
+            runCommand(
+                            "backup",
+                            "resume",
+                            "--address=" + cluster.getHttpAddresses().get(0))
+                    .assertSuccess("2 queues run, and 1 stay paused");
+            assertTrue(queues.isPaused("paused"));
+            assertTrue(queues.runTask("main", "ready").getAttempt() > lostRun.getAttempt());
         }
     }
 

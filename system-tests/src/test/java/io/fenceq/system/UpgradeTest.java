@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import io.fenceq.cli.backup.Backup;
 import io.fenceq.cli.backup.BackupRestorer;
 import io.fenceq.cli.backup.BackupSummary;
 import io.fenceq.cli.backup.BlockingWriter;
@@ -213,7 +214,8 @@ class UpgradeTest {
         var failure = assertThrows(
                 IOException.class,
                 () -> BackupRestorer.restoreBackup(
-                        file, (eventLoop, unused) -> completedFuture(cluster.connect(eventLoop))));
+                        Backup.locateBackup(file, null),
+                        (eventLoop, unused) -> completedFuture(cluster.connect(eventLoop))));
         assertTrue(failure.getMessage().contains(expectedText), failure.getMessage());
         try (var writer = new BlockingWriter(eventLoop -> completedFuture(cluster.connect(eventLoop)))) {
             for (int shard = 0; shard < shardCount; shard++) {

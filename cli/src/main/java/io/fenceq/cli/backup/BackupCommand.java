@@ -6,6 +6,7 @@ import io.fenceq.store.WriteTimeouts;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,14 +18,22 @@ import picocli.CommandLine.Parameters;
         description = "Create, verify and restore backups of either kind of store.",
         subcommands = {
             BackupCommand.CreateCommand.class,
+            FollowCommand.class,
             BackupCommand.VerifyCommand.class,
             BackupCommand.RestoreCommand.class,
             ResumeCommand.class
         })
 public final class BackupCommand {
-    static final class FileParameter {
-        @Parameters(paramLabel = "FILE", description = "The backup file.")
+    static final class BackupParameters {
+        @Parameters(paramLabel = "BACKUP", description = "A backup file, or the directory of a continuous backup.")
         Path path = Path.of("");
+
+        @Mixin
+        UntilOption until = new UntilOption();
+
+        Backup locateBackup() {
+            return Backup.locateBackup(path, until.time);
+        }
     }
 
     static final class StoreOptions {
@@ -43,15 +52,10 @@ public final class BackupCommand {
         }
     }
 
-    /** Reads only the header of {@code file}. */
-    public static int readShardCount(Path file) throws IOException {
-        return BackupReader.readHeader(file).shardCount();
-    }
-
-    public static void restoreBackup(Path file, StoreLocation location, TransportSecurity security)
+    public static void restoreBackup(Backup backup, StoreLocation location, TransportSecurity security)
             throws IOException, InterruptedException {
-        BackupSummary summary = BackupRestorer.restoreBackup(
-                file, (eventLoop, shardCount) -> location.connectForRestore(eventLoop, security, shardCount));
+        String description = BackupRestorer.restoreBackup(
+                backup, (eventLoop, shardCount) -> location.connectForRestore(eventLoop, security, shardCount));
         System.out.printf("""
                 Restored %s.
                 - Tasks that were completed after that time will run again.
@@ -60,13 +64,13 @@ public final class BackupCommand {
                 - Old receipts are invalid. New task IDs and attempt numbers are above those of the old cluster.
                 - Every queue is paused. Stop the old cluster permanently, enqueue the missing tasks, and then run:
                   fenceq backup resume %s
-                """, summary.formatContent(), file);
+                """, description, backup.getPath());
     }
 
     @Command(name = "create", description = "Copy the store to a new file while it serves, as of one instant.")
     static final class CreateCommand implements Callable<Integer> {
-        @Mixin
-        FileParameter file = new FileParameter();
+        @Parameters(paramLabel = "FILE", description = "The backup file.")
+        Path file = Path.of("");
 
         @Mixin
         StoreOptions store = new StoreOptions();
@@ -75,8 +79,8 @@ public final class BackupCommand {
         public Integer call() throws IOException, InterruptedException {
             StoreLocation location = store.parseLocation();
             TransportSecurity security = store.tls.loadSecurity();
-            BackupSummary summary = BackupWriter.createBackup(() -> location.openExporter(security), file.path);
-            System.out.println("Wrote " + file.path + ": " + summary.formatContent() + ".");
+            BackupSummary summary = BackupWriter.createBackup(() -> location.openExporter(security), file);
+            System.out.println("Wrote " + file + ": " + summary.formatContent() + ".");
             return 0;
         }
     }
@@ -84,12 +88,23 @@ public final class BackupCommand {
     @Command(name = "verify", description = "Check a backup's checksum, and that this release can restore it.")
     static final class VerifyCommand implements Callable<Integer> {
         @Mixin
-        FileParameter file = new FileParameter();
+        BackupParameters parameters = new BackupParameters();
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            System.out.println(file.path + " is intact: "
-                    + BackupSummary.verifyFile(file.path).formatContent() + ".");
+            Backup backup = parameters.locateBackup();
+            if (backup instanceof ContinuousBackup continuous && parameters.until.time == null) {
+                List<ContinuousBackup.CutRange> ranges = continuous.verifyAllSegments();
+                System.out.println(parameters.path + " is intact. Its last cut is as of "
+                        + ranges.get(ranges.size() - 1).last().start() + ".");
+                for (ContinuousBackup.CutRange range : ranges) {
+                    System.out.println("It has cuts for --until from "
+                            + range.first().end() + " to " + range.last().end() + ".");
+                }
+            } else {
+                System.out.println(parameters.path + " is intact: "
+                        + backup.verifyContent().text() + ".");
+            }
             return 0;
         }
     }
@@ -100,14 +115,14 @@ public final class BackupCommand {
                     "Write a backup into a new store, before any broker has connected to it. Every queue starts paused.")
     static final class RestoreCommand implements Callable<Integer> {
         @Mixin
-        FileParameter file = new FileParameter();
+        BackupParameters parameters = new BackupParameters();
 
         @Mixin
         StoreOptions store = new StoreOptions();
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            restoreBackup(file.path, store.parseLocation(), store.tls.loadSecurity());
+            restoreBackup(parameters.locateBackup(), store.parseLocation(), store.tls.loadSecurity());
             return 0;
         }
     }

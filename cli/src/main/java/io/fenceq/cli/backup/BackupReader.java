@@ -27,6 +27,9 @@ final class BackupReader {
         default void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis)
                 throws IOException, InterruptedException {}
 
+        /** Only a continuous backup has deletes. */
+        default void deleteRow(int shard, byte[] key) throws IOException, InterruptedException {}
+
         /** Follows the shard's rows. */
         default void finishShard(int shard, long epoch, long shardTimeMillis)
                 throws IOException, InterruptedException {}
@@ -92,9 +95,14 @@ final class BackupReader {
     static void readRows(int shard, Mutations rows, Visitor visitor) throws IOException, InterruptedException {
         byte[] encoded = rows.getEncoded();
         for (var row = new MutationReader(encoded, 0, encoded.length); row.readNext(); ) {
+            byte[] key = Arrays.copyOfRange(encoded, row.getKeyOffset(), row.getKeyOffset() + row.getKeyLength());
+            if (row.isDelete()) {
+                visitor.deleteRow(shard, key);
+                continue;
+            }
             visitor.visitRow(
                     shard,
-                    Arrays.copyOfRange(encoded, row.getKeyOffset(), row.getKeyOffset() + row.getKeyLength()),
+                    key,
                     Arrays.copyOfRange(encoded, row.getValueOffset(), row.getValueOffset() + row.getValueLength()),
                     row.getExpiresAtMillis());
         }

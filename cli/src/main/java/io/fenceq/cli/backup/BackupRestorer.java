@@ -14,10 +14,12 @@ import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -37,8 +39,9 @@ public final class BackupRestorer implements BackupReader.Visitor {
     private final long historyId = DataLossWriter.createRandomId();
     private final long[] tenureEpochs;
     private final long[] lastSequences;
-    private final Mutations.Builder rows = new Mutations.Builder();
-    private final List<WriteOperation> finalCommits = new ArrayList<>();
+    private final long[] shardTimesMillis;
+    private final Map<Integer, Mutations.Builder> rowsByShard = new HashMap<>();
+    private int pendingBytes;
     private long epoch;
     private boolean hasCatalogRow;
 
@@ -46,25 +49,26 @@ public final class BackupRestorer implements BackupReader.Visitor {
         this.writer = writer;
         tenureEpochs = new long[writer.getLayout().getShardCount()];
         lastSequences = new long[tenureEpochs.length];
+        shardTimesMillis = new long[tenureEpochs.length];
     }
 
     /**
-     * Marks the store first, so that brokers do not take it for a new cluster after a failure. Verifies {@code file}
-     * before it writes a row; until then, a failed restore can be repeated.
+     * Marks the store first, so that brokers do not take it for a new cluster after a failure. Verifies {@code backup}
+     * before it writes a row; until then, a failed restore can be repeated. Returns a description of what it has restored.
      */
-    public static BackupSummary restoreBackup(Path file, StoreConnector connector)
+    public static String restoreBackup(Backup backup, StoreConnector connector)
             throws IOException, InterruptedException {
-        int shardCount = selectShardCount(file);
+        int shardCount = selectShardCount(backup);
         try (var writer = new BlockingWriter(eventLoop -> connector.connectStore(eventLoop, shardCount))) {
             var restorer = new BackupRestorer(writer);
             restorer.markShards();
-            return restorer.restoreFile(file);
+            return restorer.restoreRows(backup);
         }
     }
 
-    private static int selectShardCount(Path file) {
+    private static int selectShardCount(Backup backup) {
         try {
-            return BackupReader.readHeader(file).shardCount();
+            return backup.readShardCount();
         } catch (IOException reportedAfterMarking) {
             // One marked shard stops brokers, and the repeated restore adds the others.
             return 1;
@@ -117,24 +121,25 @@ public final class BackupRestorer implements BackupReader.Visitor {
         return leases;
     }
 
-    private BackupSummary restoreFile(Path file) throws IOException, InterruptedException {
-        BackupSummary summary = BackupSummary.verifyFile(file);
-        if (summary.createdAt().toEpochMilli() > System.currentTimeMillis()) {
-            throw new IOException("the backup is of " + summary.createdAt()
+    private String restoreRows(Backup backup) throws IOException, InterruptedException {
+        Backup.Description description = backup.verifyContent();
+        if (description.createdAt().toEpochMilli() > System.currentTimeMillis()) {
+            throw new IOException("the backup is of " + description.createdAt()
                     + ", which is in the future; correct this machine's clock");
         }
-        if (summary.shardCount() != lastSequences.length) {
-            throw new IOException("the backup has " + summary.shardCount() + " shards, but the store has "
+        if (description.shardCount() != lastSequences.length) {
+            throw new IOException("the backup has " + description.shardCount() + " shards, but the store has "
                     + lastSequences.length + "; restore into a new store");
         }
-        epoch = DataLossWriter.deriveEpochAbove(summary.maxEpoch());
-        BackupReader.readFile(file, this);
+        epoch = DataLossWriter.deriveEpochAbove(description.maxEpoch());
+        backup.readRows(this);
+        commitRows();
         // A starting broker reads only the marker of shard 0.
-        applyOperations(
-                finalCommits.stream().filter(commit -> commit.shard() != 0).toList());
-        applyOperations(
-                finalCommits.stream().filter(commit -> commit.shard() == 0).toList());
-        return summary;
+        applyOperations(IntStream.range(1, lastSequences.length)
+                .mapToObj(this::createFinalCommit)
+                .toList());
+        applyOperations(List.of(createFinalCommit(0)));
+        return description.text();
     }
 
     @Override
@@ -142,8 +147,12 @@ public final class BackupRestorer implements BackupReader.Visitor {
             throws IOException, InterruptedException {
         hasCatalogRow |= key[0] == RowKeys.CATALOG;
         byte[] restoredValue = RestoredRows.convertValue(key, value);
-        if (restoredValue != null) rows.put(key, restoredValue, expiresAtMillis);
-        if (rows.getByteCount() >= StoreExporter.CHUNK_BYTES) commitRows(shard);
+        if (restoredValue != null) addMutation(shard, rows -> rows.put(key, restoredValue, expiresAtMillis));
+    }
+
+    @Override
+    public void deleteRow(int shard, byte[] key) throws IOException, InterruptedException {
+        addMutation(shard, rows -> rows.delete(key));
     }
 
     @Override
@@ -152,14 +161,30 @@ public final class BackupRestorer implements BackupReader.Visitor {
         // A cluster that never had a queue lacks the row that starts the replay.
         if (shard == Context.CATALOG_SHARD && !hasCatalogRow)
             visitRow(shard, RowKeys.forTable(RowKeys.CATALOG), new byte[0], Mutations.NEVER_EXPIRES);
-        rows.put(DataLossMarker.createKey(), new DataLossMarker(epoch, historyId).encode(), Mutations.NEVER_EXPIRES);
-        commitRows(shard);
-        finalCommits.add(new WriteOperation.Commit(
-                shard, owner, epoch, ++lastSequences[shard], shardTimeMillis, RestoredRows.createEndMarker()));
+        byte[] marker = new DataLossMarker(epoch, historyId).encode();
+        addMutation(shard, rows -> rows.put(DataLossMarker.createKey(), marker, Mutations.NEVER_EXPIRES));
+        shardTimesMillis[shard] = shardTimeMillis;
     }
 
-    private void commitRows(int shard) throws IOException, InterruptedException {
-        applyOperations(List.of(createCommit(shard, rows.build())));
+    private void addMutation(int shard, Consumer<Mutations.Builder> addition) throws IOException, InterruptedException {
+        Mutations.Builder rows = rowsByShard.computeIfAbsent(shard, unused -> new Mutations.Builder());
+        int previousBytes = rows.getByteCount();
+        addition.accept(rows);
+        pendingBytes += rows.getByteCount() - previousBytes;
+        if (pendingBytes >= StoreExporter.CHUNK_BYTES) commitRows();
+    }
+
+    private void commitRows() throws IOException, InterruptedException {
+        List<WriteOperation> commits = new ArrayList<>();
+        rowsByShard.forEach((shard, rows) -> commits.add(createCommit(shard, rows.build())));
+        applyOperations(commits);
+        rowsByShard.clear();
+        pendingBytes = 0;
+    }
+
+    private WriteOperation createFinalCommit(int shard) {
+        return new WriteOperation.Commit(
+                shard, owner, epoch, ++lastSequences[shard], shardTimesMillis[shard], RestoredRows.createEndMarker());
     }
 
     private WriteOperation createCommit(int shard, Mutations mutations) {

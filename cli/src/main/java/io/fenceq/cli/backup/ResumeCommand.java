@@ -31,18 +31,24 @@ final class ResumeCommand implements Callable<Integer> {
     private static final int MAX_CONCURRENT_REQUESTS = 256;
 
     @Parameters(
-            paramLabel = "FILE",
+            paramLabel = "BACKUP",
             arity = "0..1",
-            description = "The backup file. Without it, the command visits all queues.")
+            description = "The backup. Unless it is a file, the command visits all queues.")
     @Nullable
     Path file;
+
+    @Mixin
+    UntilOption until = new UntilOption();
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        BackupSummary summary = file == null ? null : BackupSummary.verifyFile(file);
+        // The restored catalog knows which queues ran, and a continuous backup would have to be replayed to tell.
+        BackupSummary summary = file != null && Backup.locateBackup(file, until.time) instanceof BackupFile
+                ? BackupSummary.verifyFile(file)
+                : null;
         try (FenceqClient client = FenceqClient.connect(connection.createClientOptions())) {
             if (summary == null) resumeAllQueues(client);
             else resumeQueuesOfBackup(client, summary);

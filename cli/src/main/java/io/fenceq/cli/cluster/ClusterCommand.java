@@ -1,6 +1,10 @@
 package io.fenceq.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fenceq.cli.api.ClusterStatusCommand;
+import io.fenceq.cli.backup.Backup;
+import io.fenceq.cli.backup.UntilOption;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.cli.cluster.files.LocalSecurity;
 import io.fenceq.cli.node.StoreTimeoutOptions;
@@ -53,9 +57,12 @@ public final class ClusterCommand {
                 description = "The first of two ports per broker and one per store node. 0 selects free ports.")
         int basePort = 7400;
 
-        @Option(names = "--restore", paramLabel = "FILE", description = "Start a new cluster from this backup.")
+        @Option(names = "--restore", paramLabel = "BACKUP", description = "Start a new cluster from this backup.")
         @Nullable
-        Path backupFile;
+        Path backupPath;
+
+        @Mixin
+        UntilOption until = new UntilOption();
 
         @Option(names = "--detach", description = "Return once the cluster is ready, and leave it running.")
         boolean isDetached;
@@ -78,7 +85,9 @@ public final class ClusterCommand {
                     timeouts.rate,
                     timeouts.timeoutMillis,
                     databaseUrl);
-            LocalCluster cluster = LocalCluster.start(options, node -> configureNode(options, node), backupFile);
+            checkArgument(until.time == null || backupPath != null, "--until needs --restore");
+            Backup backup = backupPath == null ? null : Backup.locateBackup(backupPath, until.time);
+            LocalCluster cluster = LocalCluster.startOrRestore(options, node -> configureNode(options, node), backup);
             if (isDetached) cluster.detach();
 
             PrintStream out = System.out;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.cli.backup.Backup;
 import io.fenceq.cli.backup.BackupCommand;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
@@ -74,17 +75,24 @@ public final class LocalCluster implements AutoCloseable {
     /** {@code configureNode} may change each node's command before its first start. */
     public static LocalCluster start(ClusterOptions options, UnaryOperator<ClusterNode> configureNode)
             throws IOException, InterruptedException {
-        return start(options, configureNode, null);
+        return startOrRestore(options, configureNode, null);
     }
 
     /** Restores {@code backupFile}, unless it is null, before the brokers start. */
     public static LocalCluster start(
             ClusterOptions options, UnaryOperator<ClusterNode> configureNode, @Nullable Path backupFile)
             throws IOException, InterruptedException {
+        return startOrRestore(
+                options, configureNode, backupFile == null ? null : Backup.locateBackup(backupFile, null));
+    }
+
+    static LocalCluster startOrRestore(
+            ClusterOptions options, UnaryOperator<ClusterNode> configureNode, @Nullable Backup backup)
+            throws IOException, InterruptedException {
         Path dataDirectory = options.dataDirectory();
         Optional<ClusterFile> existing = ClusterFile.readFrom(dataDirectory);
         if (existing.isPresent()) ExistingCluster.checkRestart(existing.get(), options);
-        if (backupFile == null) RestoreMarker.checkFileIsAbsent(dataDirectory);
+        if (backup == null) RestoreMarker.checkFileIsAbsent(dataDirectory);
         try {
             DurableFiles.createDirectories(dataDirectory);
         } catch (IOException e) {
@@ -93,9 +101,9 @@ public final class LocalCluster implements AutoCloseable {
         boolean isInitialized = existing.map(ClusterFile::isInitialized).orElse(false);
         int shardCount =
                 isInitialized ? ExistingCluster.getShardCount(existing.get()) : StoreNodeOptions.DEFAULT_SHARD_COUNT;
-        if (backupFile != null && !isInitialized && options.databaseUrl() == null) {
+        if (backup != null && !isInitialized && options.databaseUrl() == null) {
             RestoreMarker.createFile(dataDirectory);
-            shardCount = BackupCommand.readShardCount(backupFile);
+            shardCount = backup.readShardCount();
         }
         List<ClusterNode> nodes = ClusterLayout.planNodes(options, shardCount).stream()
                 .map(configureNode)
@@ -115,12 +123,12 @@ public final class LocalCluster implements AutoCloseable {
         try {
             List<ClusterNode> delayedBrokers = new ArrayList<>();
             for (ClusterNode node : nodes) {
-                if (backupFile != null && node.role().equals(ClusterNode.BROKER_ROLE)) delayedBrokers.add(node);
+                if (backup != null && node.role().equals(ClusterNode.BROKER_ROLE)) delayedBrokers.add(node);
                 else cluster.launchNode(node);
             }
             cluster.writeClusterFile();
             if (options.databaseUrl() == null) cluster.initializeStoreOnce();
-            if (backupFile != null) cluster.restoreAndLaunchBrokers(backupFile, delayedBrokers);
+            if (backup != null) cluster.restoreAndLaunchBrokers(backup, delayedBrokers);
             cluster.waitUntilSettled(START_TIMEOUT, /* isExitFatal= */ true);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -244,10 +252,10 @@ public final class LocalCluster implements AutoCloseable {
         nodesByName.put(node.name(), new LaunchedNode(node.withPid(process.pid()), process, logOffset));
     }
 
-    private void restoreAndLaunchBrokers(Path backupFile, List<ClusterNode> brokers)
+    private void restoreAndLaunchBrokers(Backup backup, List<ClusterNode> brokers)
             throws IOException, InterruptedException {
         StoreLocation location = StoreLocation.parse(brokers.get(0).findOption("--store"), WriteTimeouts.NONE);
-        BackupCommand.restoreBackup(backupFile, location, transportSecurity);
+        BackupCommand.restoreBackup(backup, location, transportSecurity);
         RestoreMarker.deleteFile(dataDirectory);
         for (ClusterNode broker : brokers) launchNode(broker);
         writeClusterFile();

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -15,12 +16,19 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** A store node's HTTP port, on a thread of its own. It answers one request per connection. */
+/** The HTTP port of a store node or a continuous backup, on a thread of its own. It answers one request per connection. */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive as pipeline events.
-final class StoreHttpServer implements AutoCloseable {
+public final class StoreHttpServer implements AutoCloseable {
+    public interface Pages {
+        /** The result never fails. The page is rendered on {@code executor}. */
+        CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor);
+    }
+
     /** A further connection closes the oldest, so that idle connections cannot make a probe fail. */
     static final int MAX_CONNECTIONS = 256;
 
@@ -29,14 +37,14 @@ final class StoreHttpServer implements AutoCloseable {
     private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-http");
     private final Set<Channel> channelsByAge = new LinkedHashSet<>();
     private final TransportSecurity security;
-    private final StorePages pages;
+    private final Pages pages;
 
     /**
      * Listens on {@code address} (host:port), with TLS if {@code security} has a certificate.
      *
      * @throws IOException with a one-line message if the address cannot be bound
      */
-    StoreHttpServer(String address, TransportSecurity security, StorePages pages) throws IOException {
+    public StoreHttpServer(String address, TransportSecurity security, Pages pages) throws IOException {
         this.security = security;
         this.pages = pages;
         try {

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,9 +24,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Answers a store node's probes and scrapes. Each answer needs a report, and so shows that every group's thread runs. */
-record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier, TransportSecurity security) {
-    /** The result never fails. The page is rendered on {@code executor}. */
-    CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor) {
+public record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier, TransportSecurity security)
+        implements StoreHttpServer.Pages {
+    @Override
+    public CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor) {
         if (request.decoderResult().isFailure())
             return CompletableFuture.completedFuture(createText(HttpResponseStatus.BAD_REQUEST, "malformed request"));
         Function<NodeReport, FullHttpResponse> renderer = switch (new QueryStringDecoder(request.uri()).rawPath()) {
@@ -61,17 +63,21 @@ record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier, Transp
     }
 
     private FullHttpResponse renderMetrics(NodeReport report) {
+        return renderSnapshots(StoreMetrics.createSnapshots(report, security));
+    }
+
+    public static FullHttpResponse renderSnapshots(MetricSnapshots snapshots) {
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         var output = new ByteArrayOutputStream();
         try {
-            writer.write(output, StoreMetrics.createSnapshots(report, security));
+            writer.write(output, snapshots);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return createResponse(HttpResponseStatus.OK, writer.getContentType(), output.toByteArray());
     }
 
-    private static FullHttpResponse createText(HttpResponseStatus status, String text) {
+    public static FullHttpResponse createText(HttpResponseStatus status, String text) {
         return createResponse(status, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
     }
 

@@ -18,6 +18,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -97,6 +98,31 @@ public final class LocalPostgres implements AutoCloseable {
                 "--write-recovery-conf",
                 "--checkpoint=fast",
                 "--no-sync");
+    }
+
+    /** Restarts {@code primary} with continuous archiving into this server's directory, and takes a base backup of it. */
+    public void startArchivingOf(LocalPostgres primary) throws IOException, InterruptedException {
+        Path archive = directory.resolve("archive");
+        Files.writeString(
+                primary.getDataDirectory().resolve("postgresql.conf"),
+                "archive_mode = on\narchive_command = 'mkdir -p " + archive + " && cp %p " + archive + "/%f'\n",
+                StandardOpenOption.APPEND);
+        primary.kill();
+        primary.restart();
+        copyBaseBackup(primary, "archive");
+    }
+
+    /** Follows {@link #startArchivingOf}. Replays the archive up to {@code time}, and then serves as a primary. */
+    public void startAtTime(Instant time) throws IOException, InterruptedException {
+        Files.delete(getDataDirectory().resolve("standby.signal"));
+        Files.createFile(getDataDirectory().resolve("recovery.signal"));
+        Files.writeString(
+                getDataDirectory().resolve("postgresql.conf"),
+                "restore_command = 'cp " + directory.resolve("archive") + "/%f %p'\nrecovery_target_time = '"
+                        + time.toString().replace("Z", "+00") + "'\nrecovery_target_action = promote\n",
+                StandardOpenOption.APPEND);
+        restart();
+        waitUntilTrue("SELECT NOT pg_is_in_recovery()");
     }
 
     /** Starts on the existing data, and returns once the server accepts connections. */

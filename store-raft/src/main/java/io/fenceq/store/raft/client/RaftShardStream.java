@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -141,11 +143,12 @@ public final class RaftShardStream implements ShardStream {
 
     @Override
     public Optional<List<LogPosition>> takeCut() throws InterruptedException {
-        // No group is paused unless all leaders answer. The steps follow each other on the event loop, without a
-        // hand-off.
+        // No group is paused unless all leaders answer within a pause's timeout. The steps run on the event loop.
+        long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(Messages.CUT_TIMEOUT_MILLIS);
         var cut = callLeaders(group -> group.sendRequest(Messages.FINISH_CUT, body -> body.writeLong(0), body -> true))
-                .thenCompose(unused ->
-                        callLeaders(group -> group.sendRequest(Messages.START_CUT, body -> {}, ByteBuf::readLong)))
+                .thenCompose(unused -> System.nanoTime() - deadlineNanos < 0
+                        ? callLeaders(group -> group.sendRequest(Messages.START_CUT, body -> {}, ByteBuf::readLong))
+                        : CompletableFuture.<List<Long>>failedFuture(new TimeoutException()))
                 .thenCompose(pauseIds -> callLeaders(group -> group.sendRequest(
                         Messages.FINISH_CUT,
                         body -> body.writeLong(pauseIds.get(groups.indexOf(group))),

@@ -63,7 +63,7 @@ public final class Messages {
     public static final byte RETAIN_COMMITS = 33;
 
     /**
-     * Request to a leader: a group index (4 bytes). It defers the group's writes until {@link #FINISH_CUT}, for at most 20 ms. The reply
+     * Request to a leader: a group index (4 bytes). It defers the group's writes until {@link #FINISH_CUT} or its timeout. The reply
      * is the ID of that pause (8 bytes), or 0 if another one lasts.
      */
     public static final byte START_CUT = 34;
@@ -112,6 +112,9 @@ public final class Messages {
 
     /** The request ID of frames that no reply is matched with. */
     public static final long NO_REQUEST_ID = 0;
+
+    /** How long {@link #START_CUT} defers writes at most. */
+    public static final long CUT_TIMEOUT_MILLIS = 20;
 
     /** The leader of this group holds the membership. */
     public static final int MEMBERSHIP_GROUP = 0;

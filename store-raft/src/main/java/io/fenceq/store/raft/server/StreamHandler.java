@@ -37,7 +37,6 @@ import java.util.concurrent.TimeUnit;
  * IllegalArgumentException}.
  */
 final class StreamHandler implements AutoCloseable {
-    private static final long CUT_TIMEOUT_MILLIS = 20;
     private static final int MAX_QUEUED_REQUESTS = 256;
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
@@ -151,7 +150,7 @@ final class StreamHandler implements AutoCloseable {
     /** This node draws the ID, so that a repeated request cannot renew a pause that has been interrupted. */
     private long startCut(GroupReplica group) {
         long pauseId = ThreadLocalRandom.current().nextLong() | 1;
-        return pauses.startPause(group, pauseId, CUT_TIMEOUT_MILLIS) ? pauseId : 0;
+        return pauses.startPause(group, pauseId, Messages.CUT_TIMEOUT_MILLIS) ? pauseId : 0;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.fenceq.store.LeaseRecord;
@@ -59,6 +60,46 @@ class WritePauseTest {
         } finally {
             EventLoops.stopEventLoop(eventLoop);
         }
+    }
+
+    @Test
+    void writeWaitsOnlyForTheTimeoutOfAnUnfinishedCut(@TempDir Path directory) throws Exception {
+        EventLoop eventLoop = EventLoops.createEventLoop("test");
+        try (var cluster = new StoreCluster(directory, options -> options)) {
+            cluster.startAndInitialize();
+            long clusterId = new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .describeCluster(cluster.getAddresses().get(0), TIMEOUT)
+                    .layout()
+                    .clusterId();
+            long term = StoreAdmin.retryCall(
+                    TIMEOUT,
+                    () -> StoreAdmin.getFirstResult(
+                            cluster.getAddresses(),
+                            address -> writeDuringCut(new AdminConnection(
+                                    eventLoop,
+                                    TransportSecurity.PLAINTEXT,
+                                    Endpoint.ofAnyNode(address),
+                                    clusterId,
+                                    "test"))));
+            assertEquals(0, term, "the cut has a position although a write has passed it");
+        } finally {
+            EventLoops.stopEventLoop(eventLoop);
+        }
+    }
+
+    /** Returns the term of the cut, which is finished only after the write's reply. */
+    private static CompletableFuture<Long> writeDuringCut(AdminConnection node) {
+        return sendRequest(node, Messages.START_CUT, body -> body.writeInt(0), ByteBuf::readLong)
+                .thenCompose(pauseId -> sendRequest(
+                                node,
+                                Messages.WRITE,
+                                body -> WriteCodec.encodeRequest(List.of(), body.writeInt(0)),
+                                body -> true)
+                        .thenCompose(unused -> sendRequest(
+                                node,
+                                Messages.FINISH_CUT,
+                                body -> body.writeInt(0).writeLong(pauseId),
+                                ByteBuf::readLong)));
     }
 
     /** Returns the snapshot's lease of the shard that {@code owner} acquires. */

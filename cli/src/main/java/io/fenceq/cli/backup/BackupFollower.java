@@ -1,0 +1,302 @@
+package io.fenceq.cli.backup;
+
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.stream.CommitPage;
+import io.fenceq.store.stream.LogPosition;
+import io.fenceq.store.stream.RowPage;
+import io.fenceq.store.stream.ShardStream;
+import io.fenceq.store.stream.StreamGapException;
+import io.fenceq.store.stream.StreamPosition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a continuous backup: one sequence of {@link Segment}s with every commit of every shard. A <i>base</i> is a pass over all rows,
+ * whose pages lie between those commits. So the segments from the beginning of a complete base reproduce the store at any later cut.
+ *
+ * <p>A step throws {@link IOException} if the store does not answer, and can then be repeated. It throws {@link UncheckedIOException} if the
+ * directory fails, after which only a new follower can continue. See journal/continuous-backup.md.
+ */
+final class BackupFollower {
+    /**
+     * @param retention how far back a restore must remain possible
+     * @param segmentBytes the mutations at which a segment ends without a cut
+     * @param minCommitBytesPerBase keeps a small store from being copied all the time
+     */
+    record Limits(Duration retention, int segmentBytes, long minCommitBytesPerBase) {
+        static Limits createDefaults(Duration retention) {
+            return new Limits(retention, 16 << 20, 256 << 20);
+        }
+    }
+
+    /** Times are in Unix milliseconds, or 0. */
+    record Status(long lastCutMillis, long lastGapMillis, boolean isCopyingBase) {}
+
+    private interface Step {
+        boolean runStep() throws IOException, InterruptedException;
+    }
+
+    /** A base begins once the commits since the previous one are this multiple of its rows, which bounds the time of a restore. */
+    private static final int COMMIT_BYTES_PER_ROW_BYTE = 2;
+
+    private final ShardStream stream;
+    private final SegmentDirectory directory;
+    private final Limits limits;
+    private final InstantSource clock;
+    private final Consumer<String> reporter;
+    private final int shardCount;
+    private final List<Segment.ShardMutations> records = new ArrayList<>();
+    private final NavigableMap<Long, Instant> firstCutEndsByBaseNumber = new TreeMap<>();
+    private FollowerState state;
+    private long recordBytes;
+    private long nextNumber = 1;
+    private long previousChecksum;
+
+    /** {@link SegmentHeader#baseNumber}. */
+    private long completeBaseNumber;
+
+    private long lastCutMillis;
+    private volatile Status status = new Status(0, 0, true);
+
+    /** Continues the backup in {@code directory}, if it has one. The caller must exclude other followers. */
+    BackupFollower(
+            ShardStream stream,
+            SegmentDirectory directory,
+            Limits limits,
+            InstantSource clock,
+            Consumer<String> reporter)
+            throws IOException {
+        this.stream = stream;
+        this.directory = directory;
+        this.limits = limits;
+        this.clock = clock;
+        this.reporter = reporter;
+        shardCount = stream.getLayout().getShardCount();
+        state = new FollowerState(stream.getLayout().clusterId());
+        List<Long> numbers = directory.listNumbers();
+        if (numbers.isEmpty()) startBase();
+        else loadState(numbers.get(0), numbers.get(numbers.size() - 1));
+        retainCommits();
+        publishStatus();
+    }
+
+    /** Any thread may call it. */
+    Status getStatus() {
+        return status;
+    }
+
+    boolean hasCompleteBase() {
+        return completeBaseNumber > 0;
+    }
+
+    /** Reads one page of the current base, and the commits before it. Returns false if no base is being copied. */
+    boolean copyRows() throws IOException, InterruptedException {
+        return isCopyingBase() && runOrRestart(this::readRows);
+    }
+
+    /** Reads one page of commits of each group, and returns whether any has more. */
+    boolean readCommits() throws IOException, InterruptedException {
+        return runOrRestart(() -> {
+            boolean hasMore = false;
+            for (var position : Map.copyOf(state.positionsByGroup).entrySet()) {
+                CommitPage page = stream.readCommits(position.getValue(), ShardStream.END_OF_LOG);
+                addCommits(position.getKey(), page);
+                hasMore |= page.hasMore();
+            }
+            return hasMore;
+        });
+    }
+
+    /** Ends the segment with a cut. Returns false, and does not end it, without a complete base or if the store gives no cut now. */
+    boolean writeCut() throws IOException, InterruptedException {
+        if (!hasCompleteBase()) return false;
+        Instant start = Instant.ofEpochMilli(clock.millis());
+        Optional<List<LogPosition>> positions = stream.takeCut();
+        if (positions.isEmpty()) return false;
+        var cut = new SegmentHeader.Cut(start, Instant.ofEpochMilli(clock.millis() + 1));
+        return runOrRestart(() -> {
+            for (int group : List.copyOf(state.positionsByGroup.keySet()))
+                readCommitsThrough(group, positions.orElseThrow().get(group));
+            writeSegment(cut);
+            finishCut(cut);
+            return true;
+        });
+    }
+
+    /** Ends the segment without a cut, so that the store can drop the commits that have been read. */
+    void saveProgress() {
+        writeSegment(null);
+    }
+
+    private void loadState(long firstNumber, long lastNumber) throws IOException {
+        Segment.Summary last = directory.readSummary(lastNumber);
+        FollowerState saved = Segment.readFile(directory.getFile(lastNumber)).state();
+        if (saved.clusterId != state.clusterId)
+            throw new IOException(directory.path() + " has the backup of another store; use a new directory");
+        state = saved;
+        nextNumber = lastNumber + 1;
+        previousChecksum = last.checksum();
+        completeBaseNumber = last.header().baseNumber();
+        reporter.accept("Continuing after segment " + lastNumber + ".");
+
+        long firstNeededNumber = hasCompleteBase() ? completeBaseNumber : state.baseNumber;
+        long lowestNumber = Math.min(firstNumber, firstNeededNumber);
+        for (long number = lastNumber; number >= lowestNumber; number--) {
+            SegmentHeader header;
+            try {
+                header = directory.readHeader(number, number < firstNeededNumber ? lowestNumber : firstNeededNumber);
+            } catch (IOException e) {
+                if (number >= firstNeededNumber) restartAfterGap(String.valueOf(e.getMessage()));
+                return;
+            }
+            SegmentHeader.Cut cut = header.cut();
+            if (cut == null) continue;
+            firstCutEndsByBaseNumber.put(header.baseNumber(), cut.end());
+            if (lastCutMillis == 0) lastCutMillis = cut.start().toEpochMilli();
+        }
+    }
+
+    private boolean runOrRestart(Step step) throws IOException, InterruptedException {
+        try {
+            return step.runStep();
+        } catch (StreamGapException e) {
+            restartAfterGap(String.valueOf(e.getMessage()));
+            return false;
+        } finally {
+            publishStatus();
+        }
+    }
+
+    private void restartAfterGap(String reason) {
+        reporter.accept("Gap: " + reason
+                + ". No restore is possible to a time between the last cut and the end of a new base.");
+        records.clear();
+        recordBytes = 0;
+        completeBaseNumber = 0;
+        state.positionsByGroup.clear();
+        state.lastGapMillis = clock.millis();
+        startBase();
+        // This segment has no base, which shows the gap to readers.
+        writeSegment(null);
+    }
+
+    private void startBase() {
+        state.startBase(nextNumber, clock.millis());
+        reporter.accept("A base begins in segment " + nextNumber + ".");
+    }
+
+    private boolean isCopyingBase() {
+        return state.nextShard < shardCount;
+    }
+
+    private boolean readRows() throws IOException, InterruptedException {
+        int shard = state.nextShard;
+        int group = stream.getLayout().getGroup(shard);
+        StreamPosition known = state.positionsByGroup.get(group);
+        RowPage page = stream.readRows(
+                shard, state.cursor, known == null ? 0 : known.log().index());
+        StreamPosition position =
+                known == null ? new StreamPosition(page.log(), Map.of()) : readCommitsThrough(group, page.log());
+        state.positionsByGroup.put(group, position.addShard(shard, page));
+        state.rowBytes += addRecord(shard, page.rows());
+        state.cursor = page.nextCursor();
+        if (page.isLast()) state.nextShard++;
+        if (!isCopyingBase()) {
+            completeBaseNumber = state.baseNumber;
+            reporter.accept("The base from segment " + state.baseNumber + " is complete, with " + state.rowBytes
+                    + " bytes of rows.");
+        }
+        writeSegmentIfFull();
+        return true;
+    }
+
+    private StreamPosition readCommitsThrough(int group, LogPosition end) throws IOException, InterruptedException {
+        return stream.readCommitsThrough(
+                Objects.requireNonNull(state.positionsByGroup.get(group)), end, page -> addCommits(group, page));
+    }
+
+    private void addCommits(int group, CommitPage page) {
+        for (WriteOperation.Commit commit : page.commits())
+            state.commitBytes += addRecord(commit.shard(), commit.mutations());
+        state.positionsByGroup.put(group, page.end());
+        writeSegmentIfFull();
+    }
+
+    /** Returns the size of {@code mutations}. */
+    private int addRecord(int shard, Mutations mutations) {
+        if (mutations.getByteCount() > 0) records.add(new Segment.ShardMutations(shard, mutations));
+        recordBytes += mutations.getByteCount();
+        return mutations.getByteCount();
+    }
+
+    private void writeSegmentIfFull() {
+        if (recordBytes >= limits.segmentBytes()) writeSegment(null);
+    }
+
+    private void writeSegment(SegmentHeader.@Nullable Cut cut) {
+        var header = new SegmentHeader(nextNumber, previousChecksum, shardCount, completeBaseNumber, cut);
+        try {
+            previousChecksum =
+                    directory.writeSegment(new Segment(header, state, records)).checksum();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + directory.getFile(nextNumber), e);
+        }
+        nextNumber++;
+        records.clear();
+        recordBytes = 0;
+        retainCommits();
+    }
+
+    private void finishCut(SegmentHeader.Cut cut) {
+        lastCutMillis = cut.start().toEpochMilli();
+        if (firstCutEndsByBaseNumber.putIfAbsent(completeBaseNumber, cut.end()) == null)
+            reporter.accept(
+                    "The base from segment " + completeBaseNumber + " has its first cut, at " + cut.end() + ".");
+        Instant oldestNeeded = cut.end().minus(limits.retention());
+        deleteUnneededSegments(oldestNeeded);
+        boolean hasManyCommits = state.commitBytes
+                >= Math.max(limits.minCommitBytesPerBase(), COMMIT_BYTES_PER_ROW_BYTE * state.rowBytes);
+        if (!isCopyingBase() && (hasManyCommits || state.baseStartMillis < oldestNeeded.toEpochMilli())) startBase();
+    }
+
+    /** Keeps the latest base that has a cut at or before {@code oldestNeeded}, and everything after its beginning. */
+    private void deleteUnneededSegments(Instant oldestNeeded) {
+        long firstKeptNumber = firstCutEndsByBaseNumber.firstKey();
+        for (Map.Entry<Long, Instant> base : firstCutEndsByBaseNumber.entrySet()) {
+            if (!base.getValue().isAfter(oldestNeeded)) firstKeptNumber = base.getKey();
+        }
+        if (firstKeptNumber == firstCutEndsByBaseNumber.firstKey()) return;
+        try {
+            directory.deleteSegmentsBefore(firstKeptNumber);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot delete the segments before " + directory.getFile(firstKeptNumber), e);
+        }
+        firstCutEndsByBaseNumber.headMap(firstKeptNumber).clear();
+    }
+
+    /** Requires that the positions are durable. A restart on the same directory has the same reader ID. */
+    private void retainCommits() {
+        long readerId =
+                Long.MIN_VALUE | directory.path().toAbsolutePath().normalize().hashCode();
+        state.positionsByGroup.forEach((group, position) ->
+                stream.retainCommits(readerId, group, position.log().index()));
+    }
+
+    private void publishStatus() {
+        status = new Status(lastCutMillis, state.lastGapMillis, isCopyingBase());
+    }
+}

@@ -1,0 +1,86 @@
+package io.fenceq.cli.backup;
+
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.stream.LogPosition;
+import io.fenceq.store.stream.StreamPosition;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** How far a {@link BackupFollower} has read. Each {@link Segment} has the state that follows its mutations. */
+final class FollowerState {
+    final long clusterId;
+
+    /** Has the shards of which a page of rows has been read since the last gap. */
+    final SortedMap<Integer, StreamPosition> positionsByGroup = new TreeMap<>();
+
+    /** When the follower last lost its positions, in Unix milliseconds, or 0. */
+    long lastGapMillis;
+
+    // These fields describe the latest base, which is complete once nextShard is the shard count.
+    long baseNumber;
+    long baseStartMillis;
+    int nextShard;
+    byte[] cursor = {};
+    long rowBytes;
+    long commitBytes;
+
+    FollowerState(long clusterId) {
+        this.clusterId = clusterId;
+    }
+
+    void startBase(long segmentNumber, long nowMillis) {
+        baseNumber = segmentNumber;
+        baseStartMillis = nowMillis;
+        nextShard = 0;
+        cursor = new byte[0];
+        rowBytes = 0;
+        commitBytes = 0;
+    }
+
+    SortedMap<Integer, LeaseRecord> collectLeases() {
+        SortedMap<Integer, LeaseRecord> leasesByShard = new TreeMap<>();
+        positionsByGroup.values().forEach(position -> leasesByShard.putAll(position.leasesByShard()));
+        return leasesByShard;
+    }
+
+    byte[] encode() {
+        ByteBuf output = Unpooled.buffer().writeLong(clusterId).writeLong(lastGapMillis);
+        output.writeLong(baseNumber).writeLong(baseStartMillis).writeInt(nextShard);
+        output.writeInt(cursor.length).writeBytes(cursor).writeLong(rowBytes).writeLong(commitBytes);
+        positionsByGroup.forEach((group, position) -> {
+            LogPosition log = position.log();
+            output.writeInt(group).writeLong(log.logId()).writeLong(log.term()).writeLong(log.index());
+            output.writeInt(position.leasesByShard().size());
+            new TreeMap<>(position.leasesByShard())
+                    .forEach((shard, lease) -> WriteCodec.encodeLease(lease, output.writeInt(shard)));
+        });
+        return ByteBufUtil.getBytes(output);
+    }
+
+    static FollowerState decode(byte[] encoded) {
+        ByteBuf input = Unpooled.wrappedBuffer(encoded);
+        var state = new FollowerState(input.readLong());
+        state.lastGapMillis = input.readLong();
+        state.baseNumber = input.readLong();
+        state.baseStartMillis = input.readLong();
+        state.nextShard = input.readInt();
+        state.cursor = ByteBufUtil.getBytes(input.readSlice(input.readInt()));
+        state.rowBytes = input.readLong();
+        state.commitBytes = input.readLong();
+        while (input.isReadable()) {
+            int group = input.readInt();
+            var log = new LogPosition(input.readLong(), input.readLong(), input.readLong());
+            Map<Integer, LeaseRecord> leasesByShard = new HashMap<>();
+            for (int count = input.readInt(); count > 0; count--)
+                leasesByShard.put(input.readInt(), WriteCodec.decodeLease(input));
+            state.positionsByGroup.put(group, new StreamPosition(log, leasesByShard));
+        }
+        return state;
+    }
+}

@@ -1,0 +1,275 @@
+package io.fenceq.cli.backup;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.testing.InMemoryShardStream;
+import io.fenceq.store.testing.RandomOperations;
+import io.fenceq.store.testing.ShardModel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A follower and the readers of its directory, on a store in memory. */
+final class ContinuousBackupTest {
+    private static final int SHARD_COUNT = 3;
+    private static final Duration RETENTION = Duration.ofSeconds(20);
+
+    private final NavigableMap<Instant, List<String>> statesByCutEnd = new TreeMap<>();
+    private final List<String> reports = new ArrayList<>();
+    private InMemoryShardStream source = new InMemoryShardStream(1, SHARD_COUNT, 2);
+    private RandomOperations operations = new RandomOperations(1, 1);
+    private Random random = new Random(1);
+    private BackupFollower.Limits limits = BackupFollower.Limits.createDefaults(RETENTION);
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+
+    @TempDir
+    Path directory;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seedCount", 6));
+    }
+
+    /** The store times out and drops its logs, and the follower crashes. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyCutWithinTheRetentionRestoresItsInstant(long seed) throws Exception {
+        source = new InMemoryShardStream(seed, SHARD_COUNT, 2);
+        operations = new RandomOperations(seed, 1);
+        random = new Random(seed);
+        limits = new BackupFollower.Limits(RETENTION, 8_000, 5_000);
+        writeToSource(50);
+        source.setInterceptor(() -> {
+            writeToSource(random.nextInt(3));
+            if (random.nextInt(30) == 0) throw new IOException("timeout");
+        });
+        BackupFollower follower = startFollower();
+        for (int step = 0; step < 600; step++) {
+            now = now.plusMillis(100);
+            int percentile = random.nextInt(100);
+            if (step == 300) source.forgetReaders();
+            if (step == 300 || percentile < 3) {
+                writeToSource(40);
+                source.truncateLogs(20);
+                follower = startFollower();
+            }
+            try {
+                if (percentile < 15) writeCut(follower);
+                else if (percentile < 17) follower.saveProgress();
+                else if (percentile < 35) follower.readCommits();
+                else follower.copyRows();
+            } catch (IOException e) {
+                assertEquals("timeout", e.getMessage());
+            }
+        }
+
+        Instant lastCutEnd = statesByCutEnd.lastKey();
+        assertEquals(statesByCutEnd.get(lastCutEnd), restoreState(null));
+        for (int sample = 0; sample < 20; sample++) {
+            Instant until = lastCutEnd.minusMillis(random.nextLong(RETENTION.toMillis()));
+            assertEquals(statesByCutEnd.floorEntry(until).getValue(), restoreState(until));
+        }
+        List<ContinuousBackup.CutRange> ranges = new ContinuousBackup(directory, null).verifyAllSegments();
+        assertEquals(lastCutEnd, ranges.get(ranges.size() - 1).last().end());
+        Instant firstCutEnd = ranges.get(0).first().end();
+        assertEquals(statesByCutEnd.get(firstCutEnd), restoreState(firstCutEnd));
+        assertFails("is before the backup", () -> restoreState(firstCutEnd.minusMillis(1)));
+        assertFalse(Files.exists(getSegment(1)), "the retention has deleted nothing");
+    }
+
+    @Test
+    void reportsAGapAndKeepsTheEarlierCuts() throws Exception {
+        writeCuts(startFollower(), 2);
+        writeToSource(100);
+        source.truncateLogs(0);
+        writeCuts(startFollower(), 1);
+        assertEquals(0, startFollower().getStatus().lastGapMillis());
+        Instant beforeGap = statesByCutEnd.lastKey();
+
+        writeToSource(100);
+        source.forgetReaders();
+        source.truncateLogs(0);
+        BackupFollower follower = startFollower();
+        follower.readCommits();
+        assertEquals(now.toEpochMilli(), startFollower().getStatus().lastGapMillis());
+        assertTrue(reports.stream().anyMatch(report -> report.startsWith("Gap: ")), reports::toString);
+        assertEquals(statesByCutEnd.get(beforeGap), restoreState(null));
+
+        writeCuts(follower, 1);
+        assertEquals(statesByCutEnd.lastEntry().getValue(), restoreState(null));
+        assertEquals(statesByCutEnd.get(beforeGap), restoreState(beforeGap.plusMillis(1)));
+        assertEquals(
+                2, new ContinuousBackup(directory, null).verifyAllSegments().size());
+    }
+
+    @Test
+    void refusesATimeOutsideTheBackup() throws Exception {
+        assertFails("has no file of a continuous", () -> restoreState(null));
+        BackupFollower follower = startFollower();
+        follower.saveProgress();
+        assertFails("has no cut yet", () -> restoreState(null));
+        writeCuts(follower, 2);
+        assertFails(
+                "is beyond the backup",
+                () -> restoreState(statesByCutEnd.lastKey().plusMillis(1)));
+        assertFails(
+                "is before the backup",
+                () -> restoreState(statesByCutEnd.firstKey().minusMillis(1)));
+    }
+
+    @Test
+    void namesAMissingOrDamagedFileThatARestoreNeeds() throws Exception {
+        writeCuts(startFollower(), 5);
+        List<Instant> cutEnds = List.copyOf(statesByCutEnd.keySet());
+        Path file = getSegment(4);
+        byte[] original = Files.readAllBytes(file);
+        List<byte[]> variants = new ArrayList<>(List.of(new byte[0], Arrays.copyOf(original, original.length - 1)));
+        for (int offset :
+                new int[] {0, 11, 20, 50, 70, original.length / 2, original.length - 32, original.length - 1}) {
+            variants.add(original.clone());
+            variants.get(variants.size() - 1)[offset] ^= 1;
+        }
+        variants.add(Files.readAllBytes(getSegment(3)));
+        for (byte[] variant : variants) {
+            Files.write(file, variant);
+            assertOnlyEarlierCutsRestore(file, cutEnds);
+        }
+        Files.delete(file);
+        assertOnlyEarlierCutsRestore(file, cutEnds);
+        assertFails("is missing", () -> restoreState(cutEnds.get(3).plusMillis(1)));
+
+        writeCuts(startFollower(), 1);
+        assertEquals(statesByCutEnd.lastEntry().getValue(), restoreState(null));
+    }
+
+    @Test
+    void refusesTheFileOfAnotherBackupAndTheDirectoryOfAnotherStore(@TempDir Path otherDirectory) throws Exception {
+        writeCuts(startFollower(), 3);
+        Path ownDirectory = directory;
+        directory = otherDirectory;
+        source = new InMemoryShardStream(2, SHARD_COUNT, 2);
+        writeCuts(startFollower(), 3);
+        Path foreignFile = getSegment(3);
+        directory = ownDirectory;
+        assertFails("has the backup of another store", this::startFollower);
+
+        Files.copy(foreignFile, getSegment(3), StandardCopyOption.REPLACE_EXISTING);
+        assertFails("is of another backup", () -> restoreState(null));
+    }
+
+    private void assertOnlyEarlierCutsRestore(Path damagedFile, List<Instant> cutEnds) throws Exception {
+        String name = damagedFile.getFileName().toString();
+        assertFails(name, () -> restoreState(null));
+        assertFails(name, () -> new ContinuousBackup(directory, null).verifyAllSegments());
+        assertFails(name, () -> restoreState(cutEnds.get(3)));
+        assertEquals(statesByCutEnd.get(cutEnds.get(2)), restoreState(cutEnds.get(2)));
+        assertEquals(
+                statesByCutEnd.get(cutEnds.get(1)), restoreState(cutEnds.get(1).plusMillis(1)));
+    }
+
+    private static void assertFails(String expectedText, Executable action) {
+        IOException error = assertThrows(IOException.class, action);
+        assertTrue(error.toString().contains(expectedText), error::toString);
+    }
+
+    private Path getSegment(long number) {
+        return new SegmentDirectory(directory).getFile(number);
+    }
+
+    private BackupFollower startFollower() throws IOException {
+        return new BackupFollower(source, new SegmentDirectory(directory), limits, () -> now, reports::add);
+    }
+
+    /** Completes the base, and then writes one segment per cut. */
+    private void writeCuts(BackupFollower follower, int cutCount) throws Exception {
+        int expectedCount = statesByCutEnd.size() + cutCount;
+        while (statesByCutEnd.size() < expectedCount) {
+            now = now.plusMillis(100);
+            writeToSource(10);
+            if (!follower.copyRows()) writeCut(follower);
+        }
+    }
+
+    private void writeCut(BackupFollower follower) throws IOException, InterruptedException {
+        List<String> state = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(source::getShard)
+                .map(shard -> describeShard(
+                        shard, shard.getLease().epoch(), shard.getLease().shardTimeMillis()))
+                .toList();
+        if (follower.writeCut()) statesByCutEnd.put(now.plusMillis(1), state);
+    }
+
+    private List<String> restoreState(@Nullable Instant until) throws IOException, InterruptedException {
+        List<ShardModel> shards = IntStream.range(0, SHARD_COUNT)
+                .mapToObj(unused -> new ShardModel())
+                .toList();
+        List<String> state = new ArrayList<>();
+        Backup backup = Backup.locateBackup(directory, until);
+        assertEquals(SHARD_COUNT, backup.verifyContent().shardCount());
+        backup.readRows(new BackupReader.Visitor() {
+            @Override
+            public void visitRow(int shard, byte[] key, byte[] value, long expiresAtMillis) {
+                shards.get(shard).put(key, value, expiresAtMillis);
+            }
+
+            @Override
+            public void deleteRow(int shard, byte[] key) {
+                shards.get(shard).delete(key);
+            }
+
+            @Override
+            public void finishShard(int shard, long epoch, long shardTimeMillis) {
+                state.add(describeShard(shards.get(shard), epoch, shardTimeMillis));
+            }
+        });
+        return state;
+    }
+
+    private static String describeShard(ShardModel shard, long epoch, long shardTimeMillis) {
+        return epoch + " at " + shardTimeMillis + ": " + shard.describeRows(shardTimeMillis);
+    }
+
+    private void writeToSource(int operationCount) {
+        for (int i = 0; i < operationCount; i++) {
+            int shard = random.nextInt(SHARD_COUNT);
+            WriteOperation operation =
+                    operations.createWrite(shard, source.getShard(shard).getLease());
+            source.write(operation instanceof WriteOperation.Commit commit ? avoidParsedTables(commit) : operation);
+        }
+    }
+
+    /** A restore parses the values of some tables, all of which have small numbers. */
+    private static WriteOperation avoidParsedTables(WriteOperation.Commit commit) {
+        byte[] encoded = commit.mutations().getEncoded();
+        for (var reader = commit.mutations().createReader(); reader.readNext(); )
+            encoded[reader.getKeyOffset()] |= 0x60;
+        return new WriteOperation.Commit(
+                commit.shard(),
+                commit.owner(),
+                commit.epoch(),
+                commit.sequence(),
+                commit.shardTimeMillis(),
+                new Mutations(encoded));
+    }
+}

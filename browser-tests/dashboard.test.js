@@ -887,7 +887,8 @@ test("exports every metric that the alert rules and the Grafana dashboard use", 
   );
   const rules = readFileSync(getPath("../monitoring/alerts.yml"), "utf8");
   const panels = readFileSync(getPath("../monitoring/grafana-dashboard.json"), "utf8");
-  for (const name of new Set((rules + panels).match(/fenceq_\w+/g)))
+  // DataLossHistoryTest reads the metrics of `backup follow`, which no broker has.
+  for (const name of new Set((rules + panels).match(/fenceq_(?!backup_)\w+/g)))
     assert.match(pages.join(""), new RegExp(`^${name}[ {]`, "m"));
   const runbook = readFileSync(getPath("../docs/runbook.md"), "utf8");
   for (const [, alert] of rules.matchAll(/alert: (\w+)/g)) assert.ok(runbook.includes(`\n## ${alert}\n`), alert);

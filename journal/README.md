@@ -13,6 +13,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Backup and restore](backup.md) | One file for both stores, and no reused fencing token |
 | [The shard stream](shard-stream.md) | Rows from shared snapshots, and commits from the Raft log |
 | [One history ID](history-id.md) | What precedes a restore or recovery, without wall clocks |
+| [Continuous backup](continuous-backup.md) | One sequence of segments, with the bases between the commits |
 | [Upgrades with a full stop](full-stop-upgrades.md) | Why nodes have no code for older peers |
 
 | The broker | Subject |

@@ -398,3 +398,30 @@ tests:
       - {series: 'fenceq_store_read_timeouts_total{job="fenceq"}', values: 0+0x20 3+3x20}
       - {series: 'fenceq_store_read_latency_seconds_count{job="fenceq"}', values: 100+1x41}
     alert_rule_test: [{eval_time: 8m, alertname: FenceqStoreUnavailable, exp_alerts: []}]
+  # The follower stops after five minutes, without ever having had a gap.
+  - interval: 15s
+    input_series:
+      - {series: 'fenceq_backup_last_cut_timestamp_seconds{job="backup"}', values: 0+15x20 stale}
+      - {series: 'fenceq_backup_last_gap_timestamp_seconds{job="backup"}', values: 0+0x20 stale}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: FenceqBackupLagging, exp_alerts: []}
+      - {eval_time: 5m, alertname: FenceqBackupGap, exp_alerts: []}
+      - eval_time: 30m
+        alertname: FenceqBackupLagging
+        exp_alerts:
+          - exp_labels: {job: backup, severity: critical}
+            exp_annotations:
+              summary: "The continuous backup has no cut of the last minute."
+              runbook: docs/runbook.md#fenceqbackuplagging
+  - interval: 1m
+    input_series:
+      - {series: 'fenceq_backup_last_gap_timestamp_seconds{job="backup"}', values: 0 60+0x70}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: FenceqBackupGap
+        exp_alerts:
+          - exp_labels: {job: backup, severity: warning}
+            exp_annotations:
+              summary: "The continuous backup has missed commits, and has started a new base."
+              runbook: docs/runbook.md#fenceqbackupgap
+      - {eval_time: 65m, alertname: FenceqBackupGap, exp_alerts: []}

@@ -138,6 +138,20 @@ groups:
         annotations:
           summary: "Less than 20% of the disk of store replica {{ $labels.replica }} is free."
           runbook: docs/runbook.md#fenceqstoredisklow
+      # The range keeps the last value of a follower that no longer answers.
+      - alert: FenceqBackupLagging
+        expr: time() - max by (job) (max_over_time(fenceq_backup_last_cut_timestamp_seconds[1d])) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup has no cut of the last minute."
+          runbook: docs/runbook.md#fenceqbackuplagging
+      - alert: FenceqBackupGap
+        expr: fenceq_backup_last_gap_timestamp_seconds > 0 and time() - fenceq_backup_last_gap_timestamp_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The continuous backup has missed commits, and has started a new base."
+          runbook: docs/runbook.md#fenceqbackupgap
       - alert: FenceqCertificateExpiring
         expr: fenceq_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 5m

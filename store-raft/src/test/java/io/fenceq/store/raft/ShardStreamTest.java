@@ -143,13 +143,21 @@ final class ShardStreamTest {
     }
 
     @Test
-    void refusesThePositionOfAnotherLog() throws Exception {
+    void refusesThePositionOfAnotherLogOrHistory() throws Exception {
         try (var cluster = new StoreCluster(directory, options -> options)) {
             cluster.startAndInitialize();
             try (ShardStream stream = connectStream(cluster)) {
                 var position = new StreamPosition(readPosition(stream, 0).log(), Map.of(1, LeaseRecord.INITIAL));
                 assertThrows(StreamGapException.class, () -> stream.readCommits(position, ShardStream.END_OF_LOG));
                 assertThrows(StreamGapException.class, () -> stream.readRows(0, new byte[0], 1_000_000));
+
+                // The next leader's log has no such entry of the previous term.
+                LogPosition known = position.log();
+                var lost = new StreamPosition(
+                        new LogPosition(known.logId(), known.term(), 1_000_000), Map.of(0, LeaseRecord.INITIAL));
+                cluster.stopNode(new StoreAdmin(TransportSecurity.PLAINTEXT)
+                        .findLeaderName(cluster.getAddresses(), 0, StoreCluster.TIMEOUT));
+                assertThrows(StreamGapException.class, () -> stream.readCommits(lost, ShardStream.END_OF_LOG));
             }
         }
     }

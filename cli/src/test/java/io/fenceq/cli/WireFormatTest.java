@@ -170,6 +170,7 @@ class WireFormatTest {
         }
         if (type instanceof ParameterizedType listType)
             return List.of(createSample(listType.getActualTypeArguments()[0]));
+        if (((Class<?>) type).isSealed()) return createSample(((Class<?>) type).getPermittedSubclasses()[0]);
         RecordComponent[] components = ((Class<?>) type).getRecordComponents();
         Object[] arguments = new Object[components.length];
         for (int i = 0; i < components.length; i++) arguments[i] = createSample(components[i].getGenericType());

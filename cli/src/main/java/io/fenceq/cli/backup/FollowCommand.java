@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceq.cli.connection.StoreLocation;
+import io.fenceq.cli.node.PageServer;
 import io.fenceq.cli.output.Durations;
 import io.fenceq.cli.output.Failures;
-import io.fenceq.cli.store.StoreHttpServer;
 import io.fenceq.store.raft.client.RaftShardStream;
 import io.fenceq.store.stream.ShardStream;
 import io.fenceq.transport.DurableFiles;
@@ -89,7 +89,7 @@ final class FollowCommand implements Callable<Integer> {
                     FollowCommand::printEvent);
             try (var unusedServer = httpListenAddress == null
                     ? null
-                    : new StoreHttpServer(httpListenAddress, security, new FollowerPages(follower::getStatus))) {
+                    : new PageServer(httpListenAddress, security, new FollowerPages(follower::getStatus))) {
                 return runSteps(follower);
             }
         }

@@ -1,7 +1,6 @@
 package io.fenceq.cli.backup;
 
-import io.fenceq.cli.store.StoreHttpServer;
-import io.fenceq.cli.store.StorePages;
+import io.fenceq.cli.node.PageServer;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -14,14 +13,14 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Answers the scrapes of a {@link BackupFollower}. */
-record FollowerPages(Supplier<BackupFollower.Status> statusSupplier) implements StoreHttpServer.Pages {
+record FollowerPages(Supplier<BackupFollower.Status> statusSupplier) implements PageServer.Pages {
     @Override
     public CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor) {
         boolean isScrape = new QueryStringDecoder(request.uri()).rawPath().equals("/metrics");
         return CompletableFuture.completedFuture(
                 isScrape
-                        ? StorePages.renderSnapshots(createSnapshots(statusSupplier.get()))
-                        : StorePages.createText(HttpResponseStatus.NOT_FOUND, "`backup follow` serves /metrics"));
+                        ? PageServer.renderSnapshots(createSnapshots(statusSupplier.get()))
+                        : PageServer.createText(HttpResponseStatus.NOT_FOUND, "`backup follow` serves /metrics"));
     }
 
     private static MetricSnapshots createSnapshots(BackupFollower.Status status) {

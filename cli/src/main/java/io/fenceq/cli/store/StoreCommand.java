@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.fenceq.cli.node.NodeOptions;
 import io.fenceq.cli.node.NodeSettings;
+import io.fenceq.cli.node.PageServer;
 import io.fenceq.store.raft.StoreNode;
 import io.fenceq.store.raft.StoreNodeOptions;
 import io.fenceq.store.raft.consensus.disk.Disk;
@@ -157,7 +158,7 @@ public final class StoreCommand implements Callable<Integer> {
         if (httpListenAddress == null) return storeNode;
         try {
             var httpServer =
-                    new StoreHttpServer(httpListenAddress, security, new StorePages(storeNode::createReport, security));
+                    new PageServer(httpListenAddress, security, new StorePages(storeNode::createReport, security));
             // The port closes first, so that a node that hands its groups over does not count as ready.
             return () -> {
                 httpServer.close();

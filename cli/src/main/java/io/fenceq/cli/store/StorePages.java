@@ -1,31 +1,25 @@
 package io.fenceq.cli.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.fenceq.cli.node.PageServer.createText;
+import static io.fenceq.cli.node.PageServer.renderSnapshots;
 
+import io.fenceq.cli.node.PageServer;
 import io.fenceq.store.raft.NodeReport;
 import io.fenceq.transport.TransportSecurity;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Answers a store node's probes and scrapes. Each answer needs a report, and so shows that every group's thread runs. */
-public record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier, TransportSecurity security)
-        implements StoreHttpServer.Pages {
+record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier, TransportSecurity security)
+        implements PageServer.Pages {
     @Override
     public CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor) {
         if (request.decoderResult().isFailure())
@@ -64,28 +58,5 @@ public record StorePages(Supplier<CompletableFuture<NodeReport>> reportSupplier,
 
     private FullHttpResponse renderMetrics(NodeReport report) {
         return renderSnapshots(StoreMetrics.createSnapshots(report, security));
-    }
-
-    public static FullHttpResponse renderSnapshots(MetricSnapshots snapshots) {
-        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
-        var output = new ByteArrayOutputStream();
-        try {
-            writer.write(output, snapshots);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return createResponse(HttpResponseStatus.OK, writer.getContentType(), output.toByteArray());
-    }
-
-    public static FullHttpResponse createText(HttpResponseStatus status, String text) {
-        return createResponse(status, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
-    }
-
-    private static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {
-        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
-        response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        return response;
     }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.cli.node.PageServer;
 import io.fenceq.store.raft.NodeReport;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.rpc.NodeStatus;
@@ -78,7 +79,7 @@ class StoreHttpServerTest {
     void answersAProbeBesideIdleConnections() throws Exception {
         List<Socket> idleSockets = new ArrayList<>();
         try (var unused = startServer(TransportSecurity.PLAINTEXT)) {
-            for (int index = 0; index < StoreHttpServer.MAX_CONNECTIONS; index++)
+            for (int index = 0; index < PageServer.MAX_CONNECTIONS; index++)
                 idleSockets.add(socketFactory.createSocket(LoopbackPorts.HOST, port));
 
             assertResponse("GET /readyz", 200, "ready\n");
@@ -101,8 +102,8 @@ class StoreHttpServerTest {
         }
     }
 
-    private StoreHttpServer startServer(TransportSecurity security) throws IOException {
-        return new StoreHttpServer(LoopbackPorts.HOST + ":" + port, security, new StorePages(() -> report, security));
+    private PageServer startServer(TransportSecurity security) throws IOException {
+        return new PageServer(LoopbackPorts.HOST + ":" + port, security, new StorePages(() -> report, security));
     }
 
     private void assertResponse(String methodAndPath, int expectedStatus, String expectedText) throws IOException {

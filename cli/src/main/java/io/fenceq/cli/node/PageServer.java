@@ -1,19 +1,30 @@
-package io.fenceq.cli.store;
+package io.fenceq.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
 import io.fenceq.transport.TransportServer;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,14 +34,14 @@ import java.util.concurrent.TimeUnit;
 
 /** The HTTP port of a store node or a continuous backup, on a thread of its own. It answers one request per connection. */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive as pipeline events.
-public final class StoreHttpServer implements AutoCloseable {
+public final class PageServer implements AutoCloseable {
     public interface Pages {
         /** The result never fails. The page is rendered on {@code executor}. */
         CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor);
     }
 
     /** A further connection closes the oldest, so that idle connections cannot make a probe fail. */
-    static final int MAX_CONNECTIONS = 256;
+    public static final int MAX_CONNECTIONS = 256;
 
     private static final long CONNECTION_TIMEOUT_SECONDS = 10;
 
@@ -44,7 +55,7 @@ public final class StoreHttpServer implements AutoCloseable {
      *
      * @throws IOException with a one-line message if the address cannot be bound
      */
-    public StoreHttpServer(String address, TransportSecurity security, Pages pages) throws IOException {
+    public PageServer(String address, TransportSecurity security, Pages pages) throws IOException {
         this.security = security;
         this.pages = pages;
         try {
@@ -58,6 +69,29 @@ public final class StoreHttpServer implements AutoCloseable {
     @Override
     public void close() {
         EventLoops.stopEventLoop(eventLoop);
+    }
+
+    public static FullHttpResponse renderSnapshots(MetricSnapshots snapshots) {
+        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+        var output = new ByteArrayOutputStream();
+        try {
+            writer.write(output, snapshots);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return createResponse(HttpResponseStatus.OK, writer.getContentType(), output.toByteArray());
+    }
+
+    public static FullHttpResponse createText(HttpResponseStatus status, String text) {
+        return createResponse(status, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return response;
     }
 
     private void acceptChannel(Channel channel) {

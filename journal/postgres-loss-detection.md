@@ -55,7 +55,7 @@ the files of T replace the server. Every byte that a remaining broker can read i
 - A crash, which equals an earlier copy of the files.
 - The failover to the only standby, which equals that to a cascading standby, or to one that was cut off and then no longer awaited.
 - A promotion that all witnesses confirm, which equals one in which they had stopped and a later broker is missing. 0.4.1 refused this form if the standby was asynchronous or had a `restore_command`,
-  and paid with the false refusals above. Two of its tests asserted that refusal, and were removed with it.
+  and paid with the false refusals above. Four of its tests asserted such refusals, and were removed with it.
 
 Unless a running broker and all other witnesses confirm a restart or a synchronous failover, all epochs rise by the milliseconds since the last stored commit, so task IDs are not reused even then.
 

@@ -70,6 +70,24 @@ class OperatorQueryTest {
     }
 
     @Test
+    void reportsTheAgeOfANamedQueueAlsoIfItIsEmpty() {
+        broker.enqueueTasks("payroll", "account", "salary");
+        broker.advanceMillis(5_000);
+        broker.setPrincipal(
+                new Principal("scoped", "ID", EnumSet.of(Action.READ), List.of("pay", "payroll", "absent")));
+        String lookup = "get_queue {queue: '%s' include_age: true}";
+
+        var busyQueue = broker.call(lookup.formatted("payroll")).getGetQueue();
+        assertEquals(1, busyQueue.getCounts().getReady());
+        assertEquals(5_000, (double) busyQueue.getOldestReadyMillis(), 1_000);
+        var emptyQueue = broker.call(lookup.formatted("pay")).getGetQueue();
+        assertTrue(emptyQueue.hasOldestReadyMillis());
+        assertEquals(0, emptyQueue.getOldestReadyMillis());
+        broker.assertFails(ErrorCode.QUEUE_NOT_FOUND, lookup.formatted("absent"));
+        assertFalse(broker.call("get_queue {queue: 'payroll'}").getGetQueue().hasOldestReadyMillis());
+    }
+
+    @Test
     void findsAnOrderingKeyThatHasOnlyAScheduledTask() {
         // The tasks of the other key fill more than two pages of a scan.
         broker.call("create_queue {queue: 'plans' ordering_group: 'plans' partition_count: 1}");

@@ -13,6 +13,7 @@ import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.simulation.runtime.Node;
+import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -73,6 +74,25 @@ class ClusterStatusScenarioTest {
         Cluster cluster = getSettledCluster();
         assertEquals(3, cluster.getBrokersCount());
         assertEquals(List.of(), cluster.getFaultsList());
+    }
+
+    @Test
+    void reportsNoAgeOfAQueueWhileAnOwnerDoesNotAnswer() {
+        Request.Builder lookup = Request.newBuilder();
+        lookup.getGetQueueBuilder()
+                .setQueue(Scenario.QUEUE)
+                .setOmitPartitions(true)
+                .setIncludeAge(true);
+        var gateway = scenario.getOwner();
+        assertTrue(scenario.call(gateway, lookup).getGetQueue().hasOldestReadyMillis());
+
+        // No broker acquires the paused one's shards.
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) ->
+                operations.stream().anyMatch(WriteOperation.AcquireLease.class::isInstance));
+        scenario.getOtherBroker().getNode().pause();
+
+        var problem = scenario.call(gateway, lookup).getProblem();
+        assertTrue(problem.getRetryable() && problem.getDetail().contains("the age of queue="), problem.toString());
     }
 
     @Test

@@ -10,13 +10,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The exit status and combined output of a fenceq command that ran as a process. */
+/** The exit status and combined output of a command that ran as a process. */
 record CommandOutcome(int exitStatus, String output) {
     static CommandOutcome runCommand(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(
                 NodeJvm.createJavaCommand(Runtime.getRuntime().availableProcessors() + 1, ClusterNode.BROKER_ROLE));
         command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        return runProcess(new ProcessBuilder(command));
+    }
+
+    static CommandOutcome runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+        Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         return new CommandOutcome(process.waitFor(), output);
     }

@@ -79,14 +79,19 @@ public final class CertificateAuthority {
         return new CertificateAuthority(directory);
     }
 
-    /** Writes or replaces the files of a node that is reached under {@code hosts}, which are names or IP addresses. */
+    /**
+     * Writes or replaces the files of a node that is reached under {@code hosts}: names, IP addresses, or wildcards such as
+     * {@code *.example.com}, which stand for one label before at least two others.
+     */
     public void issueNodeCertificate(String name, List<String> hosts, Duration validity) throws IOException {
         List<GeneralName> alternativeNames = new ArrayList<>();
         alternativeNames.add(new GeneralName(GeneralName.uniformResourceIdentifier, NodeCredentials.NODE_URI));
         for (String host : hosts) {
             boolean isAddress = InetAddresses.isInetAddress(host);
             checkArgument(
-                    isAddress || InternetDomainName.isValid(host), "\"%s\" is not a host name or IP address", host);
+                    isAddress || InternetDomainName.isValid(host.replaceFirst("^\\*\\.(?=.*\\.)", "")),
+                    "\"%s\" is not a host name or IP address",
+                    host);
             alternativeNames.add(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));
         }
         issueCertificate(name, alternativeNames, validity);

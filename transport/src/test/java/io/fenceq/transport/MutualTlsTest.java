@@ -122,6 +122,15 @@ class MutualTlsTest {
     }
 
     @Test
+    void issuesAWildcardOnlyForTheFirstOfAtLeastThreeLabels() throws Exception {
+        authority.issueNodeCertificate("pods", List.of("*.store.example"), VALIDITY);
+        for (String host : List.of("*", "*.example", "a.*.example", "*.*.store.example", "a*.store.example"))
+            assertThrows(
+                    IllegalArgumentException.class,
+                    () -> authority.issueNodeCertificate("pods", List.of(host), VALIDITY));
+    }
+
+    @Test
     void keepsCertificateWhileItsReplacementLacksTheKey() throws Exception {
         Files.copy(
                 directory.resolve("client.crt"), directory.resolve("server.crt"), StandardCopyOption.REPLACE_EXISTING);

@@ -249,7 +249,10 @@ public final class Gateway implements Role {
             case LIST_TASKS -> taskListings.listTasks(call, request.getListTasks());
             case REPAIR_TASKS -> taskListings.repairTasks(call, request);
             case CREATE_QUEUE -> queueRequests.createQueue(call, request);
-            case GET_QUEUE -> queueRequests.getQueue(call, request.getGetQueue());
+            case GET_QUEUE ->
+                queueRequests.getQueue(
+                        request.getGetQueue().getIncludeAge() ? clusterRequests.addAgeToQueue(call) : call,
+                        request.getGetQueue());
             case UPDATE_QUEUE -> queueRequests.updateQueue(call, request);
             case END_REPLAY -> queueRequests.endReplay(call, request);
             case DELETE_QUEUE -> queueRequests.deleteQueue(call, request);

@@ -18,9 +18,11 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.BrokerInfo;
 import io.fenceq.protocol.v1.Cluster;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetClusterRequest;
 import io.fenceq.protocol.v1.ListBacklogsRequest;
 import io.fenceq.protocol.v1.ListBacklogsResponse;
+import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.Member;
@@ -93,6 +95,35 @@ public final class ClusterRequests {
         askAllOwners(
                 DescribeOwner.newBuilder().setBacklog(candidates).build(),
                 answers -> sumBacklogs(answers, query, onBacklog));
+    }
+
+    /** Returns a part of {@code call} whose queue gets the age of its oldest ready task, and then answers {@code call}. */
+    public Call addAgeToQueue(Call call) {
+        return call.createPart(response -> {
+            if (response.hasGetQueue()) replyWithAge(call, response.getGetQueue());
+            else call.reply(response);
+        });
+    }
+
+    private void replyWithAge(Call call, Queue queue) {
+        BacklogQuery query =
+                BacklogQuery.newBuilder().addQueues(queue.getQueue()).build();
+        askAllOwners(DescribeOwner.newBuilder().setBacklog(query).build(), answers -> {
+            Backlog backlog = selectTopQueues(answers, BacklogSum.TOP_QUEUES);
+            // An age that is too low would make an autoscaler remove workers.
+            if (backlog.getPartial()) {
+                call.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the age of queue=" + queue.getQueue()
+                                + " is unknown while a shard has no owner or is being read");
+                return;
+            }
+            long ageMillis = backlog.getTopQueuesList().stream()
+                    .mapToLong(QueueBacklog::getOldestReadyMillis)
+                    .max()
+                    .orElse(0);
+            call.reply(Response.newBuilder().setGetQueue(queue.toBuilder().setOldestReadyMillis(ageMillis)));
+        });
     }
 
     /** Asks the owners once more, because a leading queue can have partitions on an owner where it did not rank. */

@@ -1,0 +1,164 @@
+package io.fenceq.system;
+
+import static io.fenceq.system.KubernetesTools.createProcess;
+import static io.fenceq.system.KubernetesTools.findResource;
+import static io.fenceq.system.KubernetesTools.parseResources;
+import static io.fenceq.system.KubernetesTools.renderChart;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.fenceq.transport.CertificateAuthority;
+import io.fenceq.transport.LoopbackPorts;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledIfEnvironmentVariable(named = KubernetesTools.DIRECTORY_VARIABLE, matches = ".+")
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class HelmManifestsTest {
+    private static final String UNUSUAL_VALUES = """
+            image: {repository: registry.test/fenceq, tag: "1", pullSecrets: [registry]}
+            spread: {hosts: false, zones: false}
+            tlsSecret: certificates
+            store:
+              replicas: 5
+              settings: {memory-mib: 1000000, keep-when-slow: true}
+              storage: {size: 1Ti, className: ssd}
+              nodeSelector: {disk: ssd}
+              tolerations: [{key: dedicated, operator: Exists}]
+              podAnnotations: {note: "a: b"}
+            broker: {replicas: 1, allowedHosts: [queue.test], javaOptions: -Xmx1g, priorityClassName: high}
+            """;
+
+    private final List<Process> servers = new ArrayList<>();
+    private int apiPort;
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopServers() throws InterruptedException {
+        for (Process server : servers) server.destroyForcibly().waitFor();
+    }
+
+    /** The API server checks the schemas, the values, and the pods against the restricted security standard. */
+    @Test
+    void apiServerAcceptsTheManifests() throws Exception {
+        startApiServer();
+        runKubectl("create", "namespace", KubernetesTools.NAMESPACE).assertSuccess("created");
+        runKubectl("label", "namespace", KubernetesTools.NAMESPACE, "pod-security.kubernetes.io/warn=restricted")
+                .assertSuccess("labeled");
+        Path valuesFile = Files.writeString(directory.resolve("values.yaml"), UNUSUAL_VALUES);
+        String manifests = renderChart(directory).output();
+
+        validateManifests(manifests).assertSuccess("statefulset.apps/fenceq-store created");
+        validateManifests(renderChart(directory, "--values=" + valuesFile).output())
+                .assertSuccess("job.batch/fenceq-init-1 created");
+        validateManifests(manifests.replace("minDomains", "minDomain")).assertFailure("unknown field");
+        validateManifests(manifests.replace("runAsNonRoot: true", "runAsNonRoot: false"))
+                .assertFailure("PodSecurity");
+    }
+
+    @Test
+    void onlyAnInstallationInitializesTheStore() throws Exception {
+        assertTrue(renderChart(directory).output().contains("kind: Job"));
+        CommandOutcome upgrade = renderChart(directory, "--is-upgrade");
+        upgrade.assertSuccess("kind: StatefulSet");
+        assertFalse(upgrade.output().contains("kind: Job"));
+        renderChart(directory, "--is-upgrade", "--set=store.initializeOnUpgrade=true")
+                .assertSuccess("kind: Job");
+    }
+
+    @Test
+    void refusesInvalidValues() throws Exception {
+        renderChart(directory, "--set=store.replicas=2").assertFailure("replicas");
+        renderChart(directory, "--set=store.replica=3").assertFailure("replica");
+        renderChart(directory, "--set=monitoring.alertRules=alerts.yml")
+                .assertFailure("must be a Prometheus rule file");
+        CommandOutcome.runProcess(createProcess(directory, "helm", "template", "q".repeat(40), KubernetesTools.CHART))
+                .assertFailure("at most 45 characters");
+    }
+
+    @Test
+    void hasTheAlertRulesAndTheVersionOfTheProject() throws Exception {
+        Path rulesFile = Path.of("../monitoring/alerts.yml");
+        List<JsonNode> resources =
+                parseResources(renderChart(directory, "--set-file=monitoring.alertRules=" + rulesFile));
+
+        JsonNode rules = findResource(resources, "PrometheusRule", "fenceq-alerts");
+        assertEquals(new YAMLMapper().readTree(rulesFile.toFile()), rules.path("spec"));
+        String version =
+                rules.at("/metadata/labels").path("app.kubernetes.io/version").asText();
+        assertTrue(
+                Files.readString(Path.of("pom.xml")).contains("<version>" + version + "</version></parent>"), version);
+    }
+
+    private CommandOutcome validateManifests(String manifests) throws Exception {
+        Path file = Files.writeString(directory.resolve("manifests.yaml"), manifests);
+        return runKubectl(
+                "create", "--dry-run=server", "--validate=strict", "--warnings-as-errors", "--filename=" + file);
+    }
+
+    private void startApiServer() throws Exception {
+        apiPort = LoopbackPorts.reservePorts(3);
+        String etcdUrl = "http://" + LoopbackPorts.HOST + ":" + (apiPort + 1);
+        String etcdPeerUrl = "http://" + LoopbackPorts.HOST + ":" + (apiPort + 2);
+        CertificateAuthority.openOrCreate(directory)
+                .issueNodeCertificate("api", List.of(LoopbackPorts.HOST), Duration.ofDays(1));
+        Files.writeString(directory.resolve("tokens.csv"), "test,test,test,system:masters\n");
+        startServer(
+                "etcd",
+                "--listen-client-urls=" + etcdUrl,
+                "--advertise-client-urls=" + etcdUrl,
+                "--listen-peer-urls=" + etcdPeerUrl,
+                "--initial-advertise-peer-urls=" + etcdPeerUrl,
+                "--initial-cluster=default=" + etcdPeerUrl);
+        startServer(
+                "kube-apiserver",
+                "--etcd-servers=" + etcdUrl,
+                "--bind-address=" + LoopbackPorts.HOST,
+                "--advertise-address=" + LoopbackPorts.HOST,
+                "--endpoint-reconciler-type=none",
+                "--secure-port=" + apiPort,
+                "--tls-cert-file=api.crt",
+                "--tls-private-key-file=api.key",
+                "--token-auth-file=tokens.csv",
+                "--service-account-issuer=test",
+                "--service-account-key-file=api.crt",
+                "--service-account-signing-key-file=api.key");
+        while (runKubectl("get", "--raw=/readyz").exitStatus() != 0) {
+            assertTrue(servers.stream().allMatch(Process::isAlive), Files.readString(directory.resolve("servers.log")));
+            Thread.sleep(250);
+        }
+    }
+
+    private void startServer(String program, String... arguments) throws Exception {
+        servers.add(createProcess(directory, program, arguments)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("servers.log").toFile()))
+                .start());
+    }
+
+    private CommandOutcome runKubectl(String... arguments) throws Exception {
+        ProcessBuilder process = createProcess(directory, "kubectl", arguments);
+        process.command()
+                .addAll(List.of(
+                        "--server=https://" + LoopbackPorts.HOST + ":" + apiPort,
+                        "--certificate-authority=" + directory.resolve("ca.crt"),
+                        "--token=test"));
+        return CommandOutcome.runProcess(process);
+    }
+}

@@ -3,11 +3,14 @@ package io.fenceq.cli.store;
 import com.google.common.collect.Sets;
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,7 +54,17 @@ final class StoreReplicasCommand implements Callable<Integer> {
         if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
             admin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
         }
-        admin.getStatus(address, STATUS_TIMEOUT).getReplicaNames().forEach(System.out::println);
+        NodeStatus status = admin.getStatus(address, STATUS_TIMEOUT);
+        for (String name : status.getReplicaNames()) System.out.println(describeReplica(status, name));
         return 0;
+    }
+
+    /** Adds the replica's groups to its name if a partly applied change has left it in only some. */
+    static String describeReplica(NodeStatus status, String name) {
+        List<Integer> groups = IntStream.range(0, status.groups().size())
+                .filter(group -> status.groups().get(group).replicaNames().contains(name))
+                .boxed()
+                .toList();
+        return groups.size() == status.groups().size() ? name : name + " (only in the groups " + groups + ")";
     }
 }

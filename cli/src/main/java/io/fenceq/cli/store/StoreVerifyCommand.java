@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -48,7 +49,6 @@ final class StoreVerifyCommand implements Callable<Integer> {
                         + " are in different replica sets; verify one set at a time");
             }
         }
-        List<String> replicaNames = status.getReplicaNames();
         // Only a leader compares checksums, and it need not be among the given addresses.
         ClusterDescription cluster = admin.describeCluster(addresses.get(0), STATUS_TIMEOUT);
         admin = admin.withExpectedNodes(cluster.replicas());
@@ -58,16 +58,23 @@ final class StoreVerifyCommand implements Callable<Integer> {
         for (int group = 0; group < status.groups().size(); group++) {
             ChecksumReport report =
                     admin.compareChecksums(allAddresses, status.clusterId(), group, Duration.ofSeconds(timeoutSeconds));
-            if (report.hasMismatch()) {
-                throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
-                        + new TreeMap<>(report.checksumByNode()));
-            }
-            if (!report.checksumByNode().keySet().containsAll(replicaNames)) {
-                throw new IOException("only " + report.checksumByNode().keySet() + " of " + replicaNames
-                        + " returned a checksum for group " + group);
-            }
-            System.out.println("Group " + group + ": " + replicaNames + " agree at index " + report.index());
+            System.out.println(checkReport(status, group, report));
         }
         return 0;
+    }
+
+    /** Returns the line for a group whose members agree. Groups have different members after a partly applied change. */
+    static String checkReport(NodeStatus status, int group, ChecksumReport report) throws IOException {
+        if (report.hasMismatch()) {
+            throw new IOException("the replicas of group " + group + " differ at index " + report.index() + ": "
+                    + new TreeMap<>(report.checksumByNode()));
+        }
+        List<String> replicaNames = status.groups().get(group).replicaNames();
+        if (!report.checksumByNode().keySet().containsAll(replicaNames)) {
+            throw new IOException("only " + report.checksumByNode().keySet() + " of " + replicaNames
+                    + " returned a checksum for group " + group);
+        }
+        return "Group " + group + ": " + new TreeSet<>(report.checksumByNode().keySet()) + " agree at index "
+                + report.index();
     }
 }

@@ -9,7 +9,10 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.fenceq.core.proto.GatewayFrame;
+import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.store.Member;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -62,6 +65,9 @@ class WireFormatTest {
         describeHealthReport();
         describeMessage(GatewayFrame.getDescriptor());
         describeMessage(OwnerFrame.getDescriptor());
+        describeMessage(ShardRequest.getDescriptor());
+        describeMessage(ShardResponse.getDescriptor());
+        describeMessage(HandOut.getDescriptor());
         Files.write(Path.of("target/wire-format.txt"), lines);
 
         Path file = DIRECTORY.resolve("version-" + Handshake.WIRE_VERSION + ".txt");

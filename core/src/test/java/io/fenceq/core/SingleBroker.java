@@ -10,6 +10,7 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.TextFormat;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.MemoryBudget;
+import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.environment.Clock;
 import io.fenceq.core.gateway.Gateway;
@@ -321,13 +322,15 @@ final class SingleBroker implements Clock {
                 .acceptGateway(new Link<>() {
                     @Override
                     public void send(OwnerFrame frame) {
-                        responses.addAll(frame.getResponsesList());
+                        responses.addAll(PeerFrames.parseResponses(frame));
                     }
 
                     @Override
                     public void close() {}
                 })
-                .onFrame(GatewayFrame.newBuilder().addRequests(request).build());
+                .onFrame(GatewayFrame.newBuilder()
+                        .setRequests(PeerFrames.encodeMessage(request.build()))
+                        .build());
         advanceMillis(10);
         return Iterables.getOnlyElement(responses);
     }

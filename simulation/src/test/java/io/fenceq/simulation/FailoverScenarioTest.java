@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.Task;
+import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.ShardRequest;
@@ -61,7 +62,8 @@ class FailoverScenarioTest {
         List<ShardRequest> shardRequests = new ArrayList<>();
         cluster.getNetwork().setFrameObserver((from, to, frame) -> {
             if (frame instanceof ClientFrame clientFrame) clientRequests.addAll(clientFrame.getRequestsList());
-            if (frame instanceof GatewayFrame gatewayFrame) shardRequests.addAll(gatewayFrame.getRequestsList());
+            if (frame instanceof GatewayFrame gatewayFrame)
+                shardRequests.addAll(PeerFrames.parseRequests(gatewayFrame));
         });
 
         cluster.getStore().setGroupAvailable(0, false);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.math.Quantiles;
 import com.google.protobuf.Message;
 import io.fenceq.client.Task;
+import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.GatewayFrame;
@@ -158,11 +159,11 @@ final class LocalityProbe {
         if (from.startsWith("worker") || to.startsWith("worker")) counts.workerFrameCount++;
         if (frame instanceof GatewayFrame request) {
             counts.peerFrameCount++;
-            counts.forwardedRequestCount += request.getRequestsCount();
+            counts.forwardedRequestCount += PeerFrames.parseRequests(request).size();
             counts.remotePullCount += request.getPullsCount();
         } else if (frame instanceof OwnerFrame response) {
             counts.peerFrameCount++;
-            counts.remoteHandOutCount += response.getHandOutsCount();
+            counts.remoteHandOutCount += PeerFrames.parseHandOuts(response).size();
         }
     }
 }

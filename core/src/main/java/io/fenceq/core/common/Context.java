@@ -27,6 +27,7 @@ public final class Context {
     public final RandomGenerator random;
     public final CoreMetrics metrics;
     public final Timers timers;
+    public final WriterPool writers = new WriterPool();
 
     private final Clock clock;
     private final long originNanos;

@@ -1,8 +1,15 @@
 package io.fenceq.core.common;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.fenceq.protocol.Link;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the messages for one link into frames, which leave at the next flush or when they are large. */
 public final class FrameWriter<F extends Message, B extends Message.Builder> {
@@ -14,9 +21,11 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         private final ArrayDeque<FrameWriter<?, ?>> writers = new ArrayDeque<>();
         private final ArrayDeque<FrameWriter<?, ?>> urgentWriters = new ArrayDeque<>();
         private final int maxFrameBytes;
+        private final WriterPool writerPool;
 
         public Outbox(Context context) {
             maxFrameBytes = context.options.maxBatchBytes();
+            writerPool = context.writers;
         }
 
         public void flush() {
@@ -34,6 +43,8 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private final Outbox outbox;
     private final Link<F> link;
     private final B frame;
+    private final List<BiConsumer<B, ByteString>> encodedFields;
+    private final @Nullable FieldWriter[] encodedWriters;
     private long frameBytes;
     private boolean hasFrame;
     private boolean isQueued;
@@ -42,6 +53,13 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
 
     /** {@code frame} is an empty builder of {@code F}. */
     public FrameWriter(Outbox outbox, Link<F> link, B frame) {
+        this(outbox, link, frame, List.of());
+    }
+
+    /** {@code encodedFields} has the setter of each field for {@link #appendEncoded}. */
+    public FrameWriter(Outbox outbox, Link<F> link, B frame, List<BiConsumer<B, ByteString>> encodedFields) {
+        this.encodedFields = encodedFields;
+        encodedWriters = new FieldWriter[encodedFields.size()];
         this.outbox = outbox;
         this.link = link;
         this.frame = frame;
@@ -56,7 +74,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
 
     /** Like {@link #append}, but the frame leaves only once another method has added to it. */
     public B appendDeferred(int bytes) {
-        if (frameBytes >= outbox.maxFrameBytes) sendFrame();
+        if (countFrameBytes() >= outbox.maxFrameBytes) sendFrame();
         frameBytes += bytes;
         hasFrame = true;
         return frame;
@@ -67,6 +85,17 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         if (!isUrgent) outbox.urgentWriters.add(this);
         isUrgent = true;
         return append(bytes);
+    }
+
+    /**
+     * Returns the writer of one encoded field of the current frame, for one message. Call another append method first,
+     * which decides when the frame leaves.
+     */
+    public FieldWriter appendEncoded(int fieldIndex) {
+        checkState(hasFrame, "the frame of fieldIndex=%s has not been started", fieldIndex);
+        FieldWriter writer = encodedWriters[fieldIndex];
+        if (writer == null) writer = encodedWriters[fieldIndex] = outbox.writerPool.acquireWriter();
+        return writer;
     }
 
     public B append() {
@@ -86,9 +115,25 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         link.close();
     }
 
+    private long countFrameBytes() {
+        long byteCount = frameBytes;
+        for (FieldWriter writer : encodedWriters) {
+            if (writer != null) byteCount += writer.size();
+        }
+        return byteCount;
+    }
+
     @SuppressWarnings("unchecked") // B builds F.
     private void sendFrame() {
-        if (hasFrame && !isClosed) link.send((F) frame.build(), frameBytes);
+        long byteCount = countFrameBytes();
+        for (int index = 0; index < encodedWriters.length; index++) {
+            FieldWriter writer = encodedWriters[index];
+            if (writer == null) continue;
+            encodedFields.get(index).accept(frame, writer.toByteString());
+            outbox.writerPool.releaseWriter(writer);
+            encodedWriters[index] = null;
+        }
+        if (hasFrame && !isClosed) link.send((F) frame.build(), byteCount);
         frame.clear();
         frameBytes = 0;
         hasFrame = false;

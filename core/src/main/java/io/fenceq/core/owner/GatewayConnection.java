@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.MemoryBudget;
+import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
@@ -18,12 +19,17 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.wire.FieldWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 
 /** The owner's end of one gateway's link. */
 final class GatewayConnection implements LinkListener<GatewayFrame> {
+    // The indexes of the encoded fields of a frame.
+    static final int HAND_OUTS = 0;
+    private static final int RESPONSES = 1;
+
     private final Owner owner;
     private final FrameWriter<OwnerFrame, OwnerFrame.Builder> writer;
     private final Long2ObjectMap<Subscriber> subscribersByPoolId = new Long2ObjectLinkedOpenHashMap<>();
@@ -35,7 +41,11 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
 
     GatewayConnection(Owner owner, Link<OwnerFrame> link) {
         this.owner = owner;
-        writer = new FrameWriter<>(owner.outbox, link, OwnerFrame.newBuilder());
+        writer = new FrameWriter<>(
+                owner.outbox,
+                link,
+                OwnerFrame.newBuilder(),
+                List.of(OwnerFrame.Builder::setHandOuts, OwnerFrame.Builder::setResponses));
     }
 
     long getGatewayId() {
@@ -60,6 +70,11 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         return writer.append(bytes)
                 .setViewVersion(owner.membership.getView().version())
                 .setOwnerTimeMillis(owner.context.getNanos() / MILLISECOND);
+    }
+
+    FieldWriter appendEncoded(int fieldIndex) {
+        append(0);
+        return writer.appendEncoded(fieldIndex);
     }
 
     List<Long> getUnreachablePeers() {
@@ -119,7 +134,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         for (PollOffer offer : frame.getPollOffersList()) {
             owner.dispatcher.pollTurns.setWaitingPollCount(getSubscriber(offer.getPoolId()), offer.getPollCount());
         }
-        for (ShardRequest request : frame.getRequestsList()) {
+        for (ShardRequest request : PeerFrames.parseRequests(frame)) {
             long id = request.getId();
             owner.handleRequest(
                     request, response -> sendResponse(response.setId(id).build()));
@@ -181,6 +196,6 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
                                 .setRejection(ShardResponse.Rejection.IN_DOUBT)
                                 .build()
                         : result;
-        append(response.getSerializedSize()).addResponses(response);
+        appendEncoded(RESPONSES).writeDelimitedMessage(response);
     }
 }

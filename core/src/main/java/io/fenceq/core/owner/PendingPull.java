@@ -2,7 +2,6 @@ package io.fenceq.core.owner;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.proto.CreditReturn;
 import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
@@ -114,10 +113,7 @@ final class PendingPull implements LeaseGrant {
 
     @Override
     public void onHandOut(HandOut handOut, int bodyBytes) {
-        subscriber
-                .connection
-                .append(FrameWriter.SMALL_MESSAGE_BYTES + bodyBytes)
-                .addHandOuts(handOut);
+        subscriber.connection.appendEncoded(GatewayConnection.HAND_OUTS).writeDelimitedMessage(handOut);
         if (pull.getAllowsPrefetch()) {
             prefetcher.recordHandOut(subscriber);
             dispatcher.markChanged(subscriber.subscription);

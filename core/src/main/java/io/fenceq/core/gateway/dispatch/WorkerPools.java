@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.MemoryBudget;
+import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.OwnerLink;
@@ -152,7 +153,7 @@ public final class WorkerPools implements Router.Listener {
 
     @Override
     public void onHandOuts(OwnerLink link, OwnerFrame frame) {
-        for (HandOut handOut : frame.getHandOutsList()) {
+        for (HandOut handOut : PeerFrames.parseHandOuts(frame)) {
             OutstandingPull pull =
                     requireNonNull(DispatchRequests.of(link).pullsById.get(handOut.getPullId()));
             if (!router.observeTenure(handOut.getShard(), handOut.getTenureEpoch())) {

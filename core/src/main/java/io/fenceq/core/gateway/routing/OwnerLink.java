@@ -4,6 +4,7 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.membership.OwnerThread;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.core.proto.GatewayFrame;
@@ -68,7 +69,11 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         this.router = router;
         attachment = router.getListener().createAttachment();
         incarnation = member.incarnation();
-        writer = new FrameWriter<>(router.outbox, peers.connect(owner, this), GatewayFrame.newBuilder());
+        writer = new FrameWriter<>(
+                router.outbox,
+                peers.connect(owner, this),
+                GatewayFrame.newBuilder(),
+                List.of(GatewayFrame.Builder::setRequests));
         writer.append()
                 .setGatewayId(router.membership.getIncarnation() + router.gatewayIndex)
                 .setGatewayIndex(router.gatewayIndex)
@@ -99,7 +104,8 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (hasReceivedFrame)
             copy.setDeadlineMillis(subrequest.call.deadlineNanos / MILLISECOND + ownerClockOffsetMillis);
         ShardRequest request = copy.build();
-        writer.appendUrgent(request.getSerializedSize()).addRequests(request);
+        writer.appendUrgent(0);
+        writer.appendEncoded(0).writeDelimitedMessage(request);
     }
 
     @Override
@@ -117,7 +123,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         idleCheckCount = 0;
         router.observeViewVersion(frame.getViewVersion());
         router.getListener().onHandOuts(this, frame);
-        for (ShardResponse response : frame.getResponsesList()) {
+        for (ShardResponse response : PeerFrames.parseResponses(frame)) {
             Router.Subrequest subrequest = subrequestsById.remove(response.getId());
             if (subrequest == null) continue;
             if ((response.getIsQueueThrottled() || throttle.isActive())

@@ -123,3 +123,7 @@ committed, and the recovered replica exits once more if it restarts within that 
 
 Of five planted defects, 50 seeds caught two: votes that ignore the floor, and the first fault above. They missed a single survey round, an unsaved term and unreported sent entries,
 so `RecoveryRaceTest` scripts those.
+
+With seed 1006, `losesNothingWhileReplicasChangeAndDisksAreLost` fails in 0.4.1 and 0.5.0 alike, without a loss: the group waits for `store recover`. The members change from b, d and e to b, c and d, and both b and c
+end up suspect under the joint configuration. They are a majority of the new members, and the survivors cannot tell that those two never committed the final configuration and later writes. Waiting therefore
+seems right, and the test's rule for tolerable losses too generous, because it does not count a joining replica. That reading is from the final statuses alone, and the test is unchanged.

@@ -43,3 +43,15 @@ An empty write afterwards proves that the leader was not deposed. The node draws
 
 A fixed rate is too high for a busy cluster and too low for an idle one. The reader times a small commit at the source beside each page, and the importer one at the target after it.
 While those take 10 ms longer than the fastest recent one, the pause after a page doubles, up to 15 times the page's duration. Commits are never throttled, since a reader that falls behind must start again.
+
+## Measurements
+
+One importer copied 2 million retained rows of 77 bytes between two groups of three nodes. All ran in one process, on four cores of a busy machine. Another client timed small commits in both groups.
+
+| Run | Copy | Commit p99 without the copy | With it |
+|---|---|---|---|
+| 1 | 11.5 s | 8.1 ms | 34.2 ms |
+| 2 | 8.9 s | 14.9 ms | 29.7 ms |
+| 3 | 10.8 s | 12.6 ms | 31.3 ms |
+
+That is about 200,000 rows/s, so a week of task keys still needs rows that travel as the archive's blocks. The throttle's share of these times was not measured.

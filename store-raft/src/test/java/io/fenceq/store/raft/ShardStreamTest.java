@@ -162,6 +162,18 @@ final class ShardStreamTest {
         }
     }
 
+    @Test
+    void connectsAndReadsWhileWritesTimeOut() throws Exception {
+        try (var cluster = new StoreCluster(directory, options -> options.setWriteTimeouts(0.7, 10))) {
+            cluster.startAndInitialize();
+            for (int attempt = 0; attempt < 5; attempt++) {
+                try (ShardStream stream = connectStream(cluster)) {
+                    assertEquals(LeaseRecord.INITIAL, readPosition(stream, 0).getLease(0));
+                }
+            }
+        }
+    }
+
     private static StreamPosition readPosition(ShardStream stream, int shard) throws Exception {
         RowPage page = stream.readRows(shard, new byte[0], 0);
         return new StreamPosition(page.log(), Map.of(shard, page.lease()));

@@ -176,14 +176,16 @@ public final class RaftShardStream implements ShardStream {
                 sets.stream().map(ClusterDescription::layout).toList());
         List<WriteOperation> probe = List.of(WriteOperation.createLeaseProbe(ReplicaSet.IDENTITY_SHARD));
         for (ClusterDescription set : sets) {
-            WriteResult result = groups.get(
-                            set.replicaSet().index() * set.layout().groupCount())
-                    .callLeader(
-                            Messages.WRITE, body -> WriteCodec.encodeRequest(probe, body), WriteCodec::decodeResults)
-                    .get(0);
-            if (!(result instanceof WriteResult.Fenced fenced))
-                throw new IOException("replica set " + set.replicaSet() + " did not answer");
-            if (ShardedStore.isBoundToOtherSets(fenced.lease(), clusterId))
+            Group group = groups.get(set.replicaSet().index() * set.layout().groupCount());
+            // The cast fails for an unknown result, so that the probe is repeated.
+            WriteResult.Fenced result = StoreAdmin.retryCall(
+                    TIMEOUT,
+                    () -> group.sendRequest(
+                                    Messages.WRITE,
+                                    body -> WriteCodec.encodeRequest(probe, body),
+                                    WriteCodec::decodeResults)
+                            .thenApply(results -> (WriteResult.Fenced) results.get(0)));
+            if (ShardedStore.isBoundToOtherSets(result.lease(), clusterId))
                 throw ShardedStore.createBindingError(set.replicaSet());
         }
     }

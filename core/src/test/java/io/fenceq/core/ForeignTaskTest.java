@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.fenceq.core.access.Action;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Receipt;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
 import io.fenceq.protocol.v1.LeasedTask;
@@ -73,7 +74,7 @@ class ForeignTaskTest {
     private LeasedTask completeTaskAsEarlierRelease() {
         LeasedTask task = leaseTask("cards");
         broker.completeTask(task);
-        byte[] rowKey = Receipt.parse(task.getReceipt()).taskRow().toByteArray();
+        byte[] rowKey = Receipt.parse(task.getReceipt()).taskRow().toKeyBytes(RowKeys.TASK);
         broker.restartWithWrites(broker.convertSnapshot((key, value) -> Arrays.equals(key, rowKey)
                 ? TaskRecords.parseRecord(value).toBuilder()
                         .clearRetiredQueueId()
@@ -126,7 +127,7 @@ class ForeignTaskTest {
 
     private static String forgeReceipt(LeasedTask task, String taskKey) {
         Receipt genuine = Receipt.parse(task.getReceipt());
-        var taskRow = new RowKeys().forTask(task.getQueueId(), taskKey);
+        var taskRow = RowDigest.fromRowKey(new RowKeys().forTask(task.getQueueId(), taskKey));
         return " {receipt: '"
                 + new Receipt(genuine.shard(), genuine.tenureEpoch(), taskRow, genuine.taskId(), 1, 0, 0).format()
                 + "'}";

@@ -1,7 +1,7 @@
 package io.fenceq.protocol;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -20,9 +20,13 @@ public final class ContentDigest {
 
     /** {@code orderingKey} is empty if the task has none. */
     public long digestContent(String orderingKey, ByteString payload) {
-        sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(payload.size()).array());
-        sha256.update(payload.asReadOnlyByteBuffer());
-        return ByteBuffer.wrap(sha256.digest(orderingKey.getBytes(StandardCharsets.UTF_8)))
-                .getLong();
+        return digestContent(orderingKey.getBytes(StandardCharsets.UTF_8), payload.toByteArray(), 0, payload.size());
+    }
+
+    /** The payload is a range of {@code bytes}, and {@code orderingKey} is in UTF-8. */
+    public long digestContent(byte[] orderingKey, byte[] bytes, int payloadOffset, int payloadLength) {
+        sha256.update(Longs.toByteArray(payloadLength));
+        sha256.update(bytes, payloadOffset, payloadLength);
+        return Longs.fromByteArray(sha256.digest(orderingKey));
     }
 }

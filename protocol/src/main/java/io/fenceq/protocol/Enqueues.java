@@ -38,9 +38,13 @@ public final class Enqueues {
 
     /** Returns how long the caller waits for the response. */
     public static long getTimeoutNanos(RequestOrBuilder request) {
-        return request.getTimeoutMillis() == 0
+        return getTimeoutNanos(request.getTimeoutMillis());
+    }
+
+    public static long getTimeoutNanos(int timeoutMillis) {
+        return timeoutMillis == 0
                 ? Long.MAX_VALUE
-                : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(request.getTimeoutMillis()));
+                : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(timeoutMillis));
     }
 
     /**
@@ -48,7 +52,11 @@ public final class Enqueues {
      * that the owner can estimate the demand.
      */
     public static boolean isSampled(RequestOrBuilder enqueue) {
-        int hash = getFirstTask(enqueue).getTaskKey().hashCode() * 0x9e3779b9;
+        return isSampled(getFirstTask(enqueue).getTaskKey());
+    }
+
+    public static boolean isSampled(String firstTaskKey) {
+        int hash = firstTaskKey.hashCode() * 0x9e3779b9;
         return (hash >>> 16) % SAMPLE_INTERVAL == 0;
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.core.admission;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.protocol.Enqueues;
@@ -32,7 +33,11 @@ public final class AdmissionControl {
 
     /** Returns an ID for {@link #abandonEnqueue}. If two gateways draw the same one, an enqueue is refused needlessly. */
     public static long getEnqueueId(ShardRequest enqueue) {
-        return enqueue.getId() << Integer.SIZE | Integer.toUnsignedLong(enqueue.getCallIds(0));
+        return getEnqueueId(enqueue.getId(), enqueue.getCallIds(0));
+    }
+
+    public static long getEnqueueId(long requestId, int firstCallId) {
+        return requestId << Integer.SIZE | Integer.toUnsignedLong(firstCallId);
     }
 
     public WorkScheduler getScheduler(int shard) {
@@ -53,15 +58,15 @@ public final class AdmissionControl {
         if (abandonedEnqueueIds.size() > context.options.maxPendingEnqueues()) abandonedEnqueueIds.removeFirstLong();
     }
 
-    boolean isAbandoned(ShardRequest enqueue) {
-        return abandonedEnqueueIds.contains(getEnqueueId(enqueue));
+    boolean isAbandoned(ShardCall enqueue) {
+        return abandonedEnqueueIds.contains(getEnqueueId(enqueue.id, enqueue.callId));
     }
 
     /** Returns whether the task key of {@code enqueue} has not arrived recently. */
-    boolean addSampledKey(ShardRequest enqueue) {
-        int keyHash = Enqueues.getFirstTask(enqueue.getRequest()).getTaskKey().hashCode();
-        boolean isNew =
-                sampledKeys.addAndMoveToLast(enqueue.getQueueIds(0) << Integer.SIZE | Integer.toUnsignedLong(keyHash));
+    boolean addSampledKey(ShardCall enqueue) {
+        int keyHash = enqueue.tasks.get(0).getTaskKey().hashCode();
+        boolean isNew = sampledKeys.addAndMoveToLast(
+                enqueue.getFirstQueueId() << Integer.SIZE | Integer.toUnsignedLong(keyHash));
         if (sampledKeys.size() > MAX_SAMPLED_KEYS) sampledKeys.removeFirstLong();
         return isNew;
     }

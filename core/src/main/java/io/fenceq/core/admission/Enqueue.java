@@ -1,16 +1,13 @@
 package io.fenceq.core.admission;
 
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
-import java.util.function.Consumer;
+import io.fenceq.core.call.ShardCall;
 
-/** One task or atomic batch from its arrival at the owner. Once it has started, it is its shard's responder. */
-final class Enqueue implements Consumer<ShardResponse.Builder> {
+/** One task or atomic batch from its arrival at the owner. Once it has started, it holds a part of the window until its answer. */
+final class Enqueue implements ShardCall.Listener {
     /** About 64 KiB. A few such tasks at once delay every other commit. */
     private static final int LARGE_TASK_COST = 32;
 
-    final ShardRequest request;
-    final Consumer<ShardResponse.Builder> responder;
+    final ShardCall call;
     final EnqueueTarget target;
     final int cost;
     final long arrivalNanos;
@@ -19,43 +16,31 @@ final class Enqueue implements Consumer<ShardResponse.Builder> {
     private long startNanos;
     private boolean isBulk;
 
-    Enqueue(
-            WorkScheduler scheduler,
-            ShardRequest request,
-            Consumer<ShardResponse.Builder> responder,
-            EnqueueTarget target,
-            long arrivalNanos) {
+    Enqueue(WorkScheduler scheduler, ShardCall call, EnqueueTarget target, long arrivalNanos) {
         this.scheduler = scheduler;
-        this.request = request;
-        this.responder = responder;
+        this.call = call;
         this.target = target;
         this.arrivalNanos = arrivalNanos;
-        cost = Costs.computeCost(
-                request.getQueueIdsCount(), request.getRequest().getSerializedSize());
+        cost = Costs.computeCost(call.tasks.size(), (int) call.heapBytes);
     }
 
     boolean hasLargeTasks() {
-        return cost > LARGE_TASK_COST * request.getQueueIdsCount();
+        return cost > LARGE_TASK_COST * call.tasks.size();
     }
 
     boolean isPartOfBatch() {
-        return request.getRequest().hasEnqueueTasks();
+        return call.isBatch;
     }
 
     void start(long nowNanos, boolean isBulkWork) {
         startNanos = nowNanos;
         isBulk = isBulkWork;
-        target.startEnqueue(request, this);
+        call.addListener(this);
+        target.startEnqueue(call);
     }
 
     @Override
-    public void accept(ShardResponse.Builder response) {
-        // A rejection or an error may not have reached the store.
-        scheduler.finishWork(
-                cost,
-                isBulk,
-                startNanos,
-                response.hasResponse() && !response.getResponse().hasProblem());
-        responder.accept(response);
+    public void onAnswered(ShardCall answeredCall, boolean isSuccessful) {
+        scheduler.finishWork(cost, isBulk, startNanos, isSuccessful);
     }
 }

@@ -99,7 +99,7 @@ final class EnqueueFlow extends Flow {
         if (hasStandingQueue) maxWaitNanos = Math.min(maxWaitNanos, STANDING_QUEUE_WAIT_NANOS);
         Enqueue first = enqueues.element();
         return nowNanos - first.arrivalNanos
-                >= Math.min(maxWaitNanos, Enqueues.getTimeoutNanos(first.request.getRequest()));
+                >= Math.min(maxWaitNanos, Enqueues.getTimeoutNanos(first.call.timeoutMillis));
     }
 
     void recordRefusal(long nowNanos) {

@@ -3,10 +3,10 @@ package io.fenceq.core.admission;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.metrics.CoreMetrics;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Decides in which order an owner starts the work of one store group, within its {@link WorkWindows}. Work waits here,
@@ -83,17 +82,17 @@ public final class WorkScheduler {
         pacingTimer = context.timers.create(this::startWaitingWork);
     }
 
-    /** Passes {@code request} to {@code target}, now or later, or refuses it. The enqueues of a queue start in order. */
-    public void submitEnqueue(ShardRequest request, Consumer<ShardResponse.Builder> responder, EnqueueTarget target) {
+    /** Passes {@code call} to {@code target}, now or later, or refuses it. The enqueues of a queue start in order. */
+    public void submitEnqueue(ShardCall call, EnqueueTarget target) {
         long nowNanos = context.getNanos();
-        var enqueue = new Enqueue(this, request, responder, target, nowNanos);
-        long queueId = request.getQueueIds(0);
+        var enqueue = new Enqueue(this, call, target, nowNanos);
+        long queueId = call.getFirstQueueId();
         EnqueueFlow flow = enqueueFlowsByQueueId.get(queueId);
         if (flow == null) {
             if (regularEnqueues.isEmpty()
                     && windows.hasCapacity()
                     && !enqueue.hasLargeTasks()
-                    && !request.getIsOverGatewayShare()) {
+                    && !call.isOverGatewayShare) {
                 floodDetector.recordStart(enqueue.cost, /* isMeasured= */ false, nowNanos);
                 startEnqueue(enqueue, false);
                 return;
@@ -103,13 +102,13 @@ public final class WorkScheduler {
             enqueueFlowsByQueueId.put(queueId, flow);
             checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
         }
-        if (Enqueues.isSampled(request.getRequest())
-                && owner.addSampledKey(request)
+        if (Enqueues.isSampled(call.tasks.get(0).getTaskKey())
+                && owner.addSampledKey(call)
                 && isMeasured(flow)
                 && !windows.isWithholdingAll()) {
             floodDetector.recordSample(enqueue.cost);
         }
-        if (request.getIsOverGatewayShare()) flow.recordRefusal(nowNanos);
+        if (call.isOverGatewayShare) flow.recordRefusal(nowNanos);
         if (!owner.hasWaitingCapacity(isAmongLongest(flow))) {
             refuseEnqueue(flow, enqueue);
             return;
@@ -122,7 +121,7 @@ public final class WorkScheduler {
         if (enqueue.isPartOfBatch()) waitingBatchCost += enqueue.cost;
         classifyFlow(flow);
         if (!flow.isBulk()) regularEnqueues.add(enqueue);
-        else if (floodDetector.isFlooded()) floodedShards.set(request.getShard());
+        else if (floodDetector.isFlooded()) floodedShards.set(call.shard);
         scheduleFlow(flow);
     }
 
@@ -185,7 +184,7 @@ public final class WorkScheduler {
         while (!flowsByServedCost.isEmpty() && hasCapacity()) {
             if (regularEnqueues.isEmpty()) arrivalOrderCredit = 0;
             if (arrivalOrderCredit > 0) {
-                long queueId = regularEnqueues.iterator().next().request.getQueueIds(0);
+                long queueId = regularEnqueues.iterator().next().call.getFirstQueueId();
                 arrivalOrderCredit -= startFirstEnqueue(requireNonNull(enqueueFlowsByQueueId.get(queueId)));
             } else {
                 arrivalOrderCredit += serveFlow(flowsByServedCost.remove());
@@ -255,7 +254,7 @@ public final class WorkScheduler {
         boolean hasStandingQueue = contendedCheckCount >= STANDING_QUEUE_CHECK_COUNT;
         while (!flow.isEmpty()
                 && (flow.isFirstExpired(context.getNanos(), isOverloadLasting, hasStandingQueue)
-                        || owner.isAbandoned(flow.getFirst().request))) {
+                        || owner.isAbandoned(flow.getFirst().call))) {
             refuseEnqueue(flow, removeFirstEnqueue(flow));
         }
     }
@@ -263,8 +262,7 @@ public final class WorkScheduler {
     private void refuseEnqueue(EnqueueFlow flow, Enqueue enqueue) {
         flow.recordRefusal(context.getNanos());
         context.metrics.increment(CoreMetrics.Counter.OVERLOADED_REQUESTS);
-        enqueue.responder.accept(
-                ShardResponse.newBuilder().setIsQueueThrottled(true).setResponse(refusal));
+        enqueue.call.answer(ShardResponse.newBuilder().setIsQueueThrottled(true).setResponse(refusal));
     }
 
     /** Returns whether {@code flow} has at least three quarters of the mean waiting cost. */

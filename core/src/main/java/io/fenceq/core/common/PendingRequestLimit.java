@@ -43,15 +43,15 @@ public final class PendingRequestLimit {
 
     /** Returns whether {@code request} fits. One enqueue of any valid size always does. */
     public boolean hasCapacity(Request request) {
-        return Enqueues.countTasks(request) == 0
-                ? (hasReceipt(request)
-                                ? receiptCount < maxReceiptCount
-                                : otherCount < OTHER_REQUEST_FACTOR * maxEnqueues)
-                        && (otherBytes <= OTHER_REQUEST_FACTOR * maxEnqueueBytes
-                                || HeapSizes.estimateRequest(request) <= SMALL_REQUEST_BYTES)
-                : enqueueCount < maxEnqueues
-                        && (enqueueBytes <= maxEnqueueBytes
-                                || HeapSizes.estimateRequest(request) <= SMALL_REQUEST_BYTES);
+        return hasCapacity(Enqueues.countTasks(request), hasReceipt(request), HeapSizes.estimateRequest(request));
+    }
+
+    /** {@code taskCount} is 0 unless the request is an enqueue. */
+    public boolean hasCapacity(int taskCount, boolean hasReceipt, long heapBytes) {
+        return taskCount == 0
+                ? (hasReceipt ? receiptCount < maxReceiptCount : otherCount < OTHER_REQUEST_FACTOR * maxEnqueues)
+                        && (otherBytes <= OTHER_REQUEST_FACTOR * maxEnqueueBytes || heapBytes <= SMALL_REQUEST_BYTES)
+                : enqueueCount < maxEnqueues && (enqueueBytes <= maxEnqueueBytes || heapBytes <= SMALL_REQUEST_BYTES);
     }
 
     public void add(Request request) {
@@ -75,14 +75,18 @@ public final class PendingRequestLimit {
     }
 
     private void update(Request request, int sign) {
-        int taskCount = Enqueues.countTasks(request);
+        update(Enqueues.countTasks(request), hasReceipt(request), HeapSizes.estimateRequest(request), sign);
+    }
+
+    /** {@code sign} is 1 to add a request, and -1 to remove it. */
+    public void update(int taskCount, boolean hasReceipt, long heapBytes, int sign) {
         if (taskCount == 0) {
-            if (hasReceipt(request)) receiptCount += sign;
+            if (hasReceipt) receiptCount += sign;
             else otherCount += sign;
-            otherBytes += sign * HeapSizes.estimateRequest(request);
+            otherBytes += sign * heapBytes;
         } else {
             enqueueCount += sign * taskCount;
-            enqueueBytes += sign * HeapSizes.estimateRequest(request);
+            enqueueBytes += sign * heapBytes;
         }
     }
 }

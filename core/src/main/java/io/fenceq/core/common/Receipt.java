@@ -1,12 +1,14 @@
 package io.fenceq.core.common;
 
 import static io.fenceq.store.DataLossMarker.NO_HISTORY_ID;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.store.DataLossMarker;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param historyId that of the shard; see {@link DataLossMarker}
  */
 public record Receipt(
-        int shard, long tenureEpoch, ByteString taskRow, long taskId, int attempt, long secret, long historyId) {
+        int shard, long tenureEpoch, RowDigest taskRow, long taskId, int attempt, long secret, long historyId) {
     /** The format of a receipt with {@link DataLossMarker#NO_HISTORY_ID}, and of all that releases before 0.5.0 issued. */
     private static final byte SHORT_VERSION = 1;
 
     /** Appends a zero byte and the history ID. */
     private static final byte LONG_VERSION = 2;
 
-    private static final int TASK_ROW_BYTES = 17;
+    private static final int TASK_ROW_BYTES = RowDigest.ROW_KEY_BYTES;
     // Multiples of 3, so that each receipt has one spelling.
     private static final int SHORT_BYTES = 2 + 2 * Integer.BYTES + 3 * Long.BYTES + TASK_ROW_BYTES;
     private static final int LONG_BYTES = SHORT_BYTES + 1 + Long.BYTES;
@@ -42,11 +44,17 @@ public record Receipt(
 
     /** Returns null unless {@code text} has the form of a receipt. */
     public static @Nullable Receipt parse(String text) {
-        boolean isLong = text.length() == LONG_BYTES / 3 * 4;
-        if (!isLong && text.length() != SHORT_BYTES / 3 * 4) return null;
+        byte[] bytes = text.getBytes(UTF_8);
+        return parse(bytes, 0, bytes.length);
+    }
+
+    /** The text is a range of {@code bytes}. */
+    public static @Nullable Receipt parse(byte[] bytes, int offset, int length) {
+        boolean isLong = length == LONG_BYTES / 3 * 4;
+        if (!isLong && length != SHORT_BYTES / 3 * 4) return null;
         ByteBuffer input;
         try {
-            input = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
+            input = ByteBuffer.wrap(Base64.getUrlDecoder().decode(Arrays.copyOfRange(bytes, offset, offset + length)));
         } catch (IllegalArgumentException notBase64) {
             return null;
         }
@@ -55,26 +63,31 @@ public record Receipt(
                 || input.get() != TASK_ROW_BYTES) return null;
         long historyId = isLong ? input.getLong(SHORT_BYTES + 1) : NO_HISTORY_ID;
         if (isLong && (input.get(SHORT_BYTES) != 0 || historyId == NO_HISTORY_ID)) return null;
-        Receipt receipt = new Receipt(
-                input.getInt(),
-                input.getLong(),
-                ByteString.copyFrom(input, TASK_ROW_BYTES),
-                input.getLong(),
-                input.getInt(),
-                input.getLong(),
-                historyId);
-        // A receipt that named a row of another table would make the owner parse that row as a task.
-        return receipt.taskRow.byteAt(0) == RowKeys.TASK ? receipt : null;
+        int shard = input.getInt();
+        long tenureEpoch = input.getLong();
+        // The key of another table names no task.
+        if (input.get() != RowKeys.TASK) return null;
+        var taskRow = new RowDigest(input.getLong(), input.getLong());
+        return new Receipt(shard, tenureEpoch, taskRow, input.getLong(), input.getInt(), input.getLong(), historyId);
     }
 
     public String format() {
+        return new String(encodeText(), UTF_8);
+    }
+
+    /** Returns {@link #format} in ASCII. */
+    public byte[] encodeText() {
         boolean isLong = historyId != NO_HISTORY_ID;
         ByteBuffer output = ByteBuffer.allocate(isLong ? LONG_BYTES : SHORT_BYTES)
                 .put(isLong ? LONG_VERSION : SHORT_VERSION)
                 .put((byte) TASK_ROW_BYTES);
-        taskRow.copyTo(output.putInt(shard).putLong(tenureEpoch));
+        output.putInt(shard)
+                .putLong(tenureEpoch)
+                .put(RowKeys.TASK)
+                .putLong(taskRow.high())
+                .putLong(taskRow.low());
         output.putLong(taskId).putInt(attempt).putLong(secret);
         if (isLong) output.put((byte) 0).putLong(historyId);
-        return Base64.getUrlEncoder().encodeToString(output.array());
+        return Base64.getUrlEncoder().encode(output.array());
     }
 }

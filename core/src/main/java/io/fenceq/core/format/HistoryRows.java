@@ -51,8 +51,9 @@ public final class HistoryRows {
 
     /** Returns the key at which the page of {@code pageToken} begins. */
     public static byte[] parsePageToken(ByteString keyRow, String pageToken) {
-        return RowKeys.getNextKey(
-                startKey(keyRow).put(HexFormat.of().parseHex(pageToken)).array());
+        return RowKeys.getNextKey(startKey(RowDigest.fromRowKey(keyRow))
+                .put(HexFormat.of().parseHex(pageToken))
+                .array());
     }
 
     /** Returns a key above the entries from {@code timeMillis} on, and below the earlier ones. */
@@ -61,16 +62,21 @@ public final class HistoryRows {
     }
 
     public static byte[] createKey(ByteString keyRow, long timeMillis, long taskId, int stateNumber) {
-        return startKey(keyRow)
+        return createKey(RowDigest.fromRowKey(keyRow), timeMillis, taskId, stateNumber);
+    }
+
+    public static byte[] createKey(RowDigest key, long timeMillis, long taskId, int stateNumber) {
+        return startKey(key)
                 .putLong(~timeMillis << Short.SIZE)
                 .putLong(TASK_ID_OFFSET, ~taskId)
                 .put(STATE_OFFSET, (byte) stateNumber)
                 .array();
     }
 
-    private static ByteBuffer startKey(ByteString keyRow) {
-        ByteBuffer key = ByteBuffer.allocate(KEY_BYTES);
-        keyRow.copyTo(key);
-        return key.put(0, RowKeys.HISTORY);
+    private static ByteBuffer startKey(RowDigest key) {
+        return ByteBuffer.allocate(KEY_BYTES)
+                .put(RowKeys.HISTORY)
+                .putLong(key.high())
+                .putLong(key.low());
     }
 }

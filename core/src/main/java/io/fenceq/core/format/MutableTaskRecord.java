@@ -1,21 +1,23 @@
 package io.fenceq.core.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.proto.TaskRecord.Outcome;
-import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
-import java.io.IOException;
-import java.util.ArrayList;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a {@link TaskRecord}, which documents them. A task's record changes with each of its commits, and the
  * generated builder would copy and measure all of it each time. See journal/owner-cost.md.
  */
 public final class MutableTaskRecord {
+    private static final byte[] NO_TEXT = new byte[0];
+
     public long taskId;
     public long firstTaskId;
     public long contentDigest;
@@ -28,12 +30,13 @@ public final class MutableTaskRecord {
     public int enqueueCallIdPrefix;
     public int completionCallId;
     public long queueId;
-    public String taskKey = "";
+    /** In UTF-8, like {@link #orderingKey}. */
+    public byte[] taskKey = NO_TEXT;
 
     /** Empty if the task has none. */
-    public String orderingKey = "";
+    public byte[] orderingKey = NO_TEXT;
 
-    public ByteString keyRow = ByteString.EMPTY;
+    public @Nullable RowDigest keyRow;
     public boolean isSuccessor;
     public int bodyBytes;
     public long enqueuedAt;
@@ -56,7 +59,7 @@ public final class MutableTaskRecord {
     public long sharedDelayStartMillis;
     public int unconfirmedAttemptCount;
     public boolean isUnconfirmed;
-    public final List<TaskEvent> history = new ArrayList<>(2);
+    public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
 
@@ -74,9 +77,9 @@ public final class MutableTaskRecord {
         enqueueCallIdPrefix = record.getEnqueueCallIdPrefix();
         completionCallId = record.getCompletionCallId();
         queueId = record.getQueueId();
-        taskKey = record.getTaskKey();
-        orderingKey = record.getOrderingKey();
-        keyRow = record.getKeyRow();
+        taskKey = record.getTaskKeyBytes().toByteArray();
+        orderingKey = record.getOrderingKeyBytes().toByteArray();
+        keyRow = record.getKeyRow().isEmpty() ? null : RowDigest.fromRowKey(record.getKeyRow());
         isSuccessor = record.getIsSuccessor();
         bodyBytes = record.getBodyBytes();
         enqueuedAt = record.getEnqueuedAt();
@@ -93,7 +96,21 @@ public final class MutableTaskRecord {
         sharedDelayStartMillis = record.getSharedDelayStartMillis();
         unconfirmedAttemptCount = record.getUnconfirmedAttemptCount();
         isUnconfirmed = record.getIsUnconfirmed();
-        history.addAll(record.getHistoryList());
+        record.getHistoryList().forEach(history::addEvent);
+    }
+
+    public String getTaskKey() {
+        return new String(taskKey, UTF_8);
+    }
+
+    /** Returns the empty string if the task has none. */
+    public String getOrderingKey() {
+        return new String(orderingKey, UTF_8);
+    }
+
+    /** Returns the key of the ordering key's row, which is empty if the task has none. */
+    public ByteString getKeyRow() {
+        return keyRow == null ? ByteString.EMPTY : keyRow.toRowKey(RowKeys.KEY);
     }
 
     /** Returns the number of the current step, from 1. */
@@ -120,9 +137,9 @@ public final class MutableTaskRecord {
     public void clearUnfinishedFields() {
         retiredQueueId = getOriginQueueId();
         queueId = 0;
-        taskKey = "";
-        orderingKey = "";
-        keyRow = ByteString.EMPTY;
+        taskKey = NO_TEXT;
+        orderingKey = NO_TEXT;
+        keyRow = null;
         bodyBytes = 0;
         enqueuedAt = 0;
         runAt = 0;
@@ -139,10 +156,10 @@ public final class MutableTaskRecord {
         isUnconfirmed = false;
     }
 
-    void writeTo(CodedOutputStream output) throws IOException {
-        writeVarint(output, TaskRecord.TASK_ID_FIELD_NUMBER, taskId);
-        writeVarint(output, TaskRecord.STATE_FIELD_NUMBER, state.getNumber());
-        writeVarint(output, TaskRecord.BODY_BYTES_FIELD_NUMBER, bodyBytes);
+    void writeTo(FieldWriter output) {
+        output.writeVarint(TaskRecord.TASK_ID_FIELD_NUMBER, taskId);
+        output.writeVarint(TaskRecord.STATE_FIELD_NUMBER, state.getNumber());
+        output.writeVarint(TaskRecord.BODY_BYTES_FIELD_NUMBER, bodyBytes);
         if (isSuccessor) {
             output.writeBool(TaskRecord.IS_SUCCESSOR_FIELD_NUMBER, true);
             writeOrderingKey(output);
@@ -151,58 +168,46 @@ public final class MutableTaskRecord {
     }
 
     /** Writes the fields that {@link RecordCopies} cannot restore from a pointer, its index or a predecessor. */
-    void writeCopyTo(CodedOutputStream output) throws IOException {
+    void writeCopyTo(FieldWriter output) {
         if (!isSuccessor) writeOrderingKey(output);
-        if (!taskKey.isEmpty()) output.writeString(TaskRecord.TASK_KEY_FIELD_NUMBER, taskKey);
-        for (int i = 0; i < history.size(); i++) output.writeMessage(TaskRecord.HISTORY_FIELD_NUMBER, history.get(i));
-        writeFixed64(output, TaskRecord.CONTENT_DIGEST_FIELD_NUMBER, contentDigest);
-        writeVarint(output, TaskRecord.ATTEMPT_FIELD_NUMBER, attempt);
-        writeVarint(output, TaskRecord.OUTCOME_FIELD_NUMBER, outcome.getNumber());
-        writeVarint(output, TaskRecord.FAILURE_COUNT_FIELD_NUMBER, failureCount);
-        writeVarint(output, TaskRecord.DEADLINE_MILLIS_FIELD_NUMBER, deadlineMillis);
-        writeFixed32(output, TaskRecord.ENQUEUE_CALL_ID_FIELD_NUMBER, enqueueCallId);
-        writeFixed32(output, TaskRecord.COMPLETION_CALL_ID_FIELD_NUMBER, completionCallId);
+        output.writeBytes(TaskRecord.TASK_KEY_FIELD_NUMBER, taskKey);
+        history.writeTo(output);
+        output.writeFixed64(TaskRecord.CONTENT_DIGEST_FIELD_NUMBER, contentDigest);
+        output.writeVarint(TaskRecord.ATTEMPT_FIELD_NUMBER, attempt);
+        output.writeVarint(TaskRecord.OUTCOME_FIELD_NUMBER, outcome.getNumber());
+        output.writeVarint(TaskRecord.FAILURE_COUNT_FIELD_NUMBER, failureCount);
+        output.writeVarint(TaskRecord.DEADLINE_MILLIS_FIELD_NUMBER, deadlineMillis);
+        output.writeFixed32(TaskRecord.ENQUEUE_CALL_ID_FIELD_NUMBER, enqueueCallId);
+        output.writeFixed32(TaskRecord.COMPLETION_CALL_ID_FIELD_NUMBER, completionCallId);
         writeUnpackedFields(output);
     }
 
     /** Writes the fields that the packed form of {@link TaskRecords} leaves in Protobuf's encoding. */
-    void writeUnpackedFields(CodedOutputStream output) throws IOException {
-        writeVarint(output, TaskRecord.QUEUE_ID_FIELD_NUMBER, queueId);
-        writeVarint(output, TaskRecord.ENQUEUED_AT_FIELD_NUMBER, enqueuedAt);
-        writeVarint(output, TaskRecord.RUN_AT_FIELD_NUMBER, runAt);
-        writeFixed64(output, TaskRecord.LEASE_SECRET_FIELD_NUMBER, leaseSecret);
-        writeFixed64(output, TaskRecord.SESSION_ID_FIELD_NUMBER, sessionId);
-        writeVarint(output, TaskRecord.LEASE_MILLIS_FIELD_NUMBER, leaseMillis);
-        writeVarint(output, TaskRecord.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, skippedAttemptCount);
-        writeVarint(output, TaskRecord.ORIGIN_QUEUE_ID_FIELD_NUMBER, originQueueId);
-        writeVarint(output, TaskRecord.RETIRED_QUEUE_ID_FIELD_NUMBER, retiredQueueId);
-        writeVarint(output, TaskRecord.BODY_ID_FIELD_NUMBER, bodyId);
+    void writeUnpackedFields(FieldWriter output) {
+        output.writeVarint(TaskRecord.QUEUE_ID_FIELD_NUMBER, queueId);
+        output.writeVarint(TaskRecord.ENQUEUED_AT_FIELD_NUMBER, enqueuedAt);
+        output.writeVarint(TaskRecord.RUN_AT_FIELD_NUMBER, runAt);
+        output.writeFixed64(TaskRecord.LEASE_SECRET_FIELD_NUMBER, leaseSecret);
+        output.writeFixed64(TaskRecord.SESSION_ID_FIELD_NUMBER, sessionId);
+        output.writeVarint(TaskRecord.LEASE_MILLIS_FIELD_NUMBER, leaseMillis);
+        output.writeVarint(TaskRecord.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, skippedAttemptCount);
+        output.writeVarint(TaskRecord.ORIGIN_QUEUE_ID_FIELD_NUMBER, originQueueId);
+        output.writeVarint(TaskRecord.RETIRED_QUEUE_ID_FIELD_NUMBER, retiredQueueId);
+        output.writeVarint(TaskRecord.BODY_ID_FIELD_NUMBER, bodyId);
         for (int i = 0; i < continuations.size(); i++)
             output.writeMessage(TaskRecord.CONTINUATIONS_FIELD_NUMBER, continuations.get(i));
-        writeVarint(output, TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);
-        writeVarint(output, TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
+        output.writeVarint(TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);
+        output.writeVarint(TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
         if (isUnconfirmed) output.writeBool(TaskRecord.IS_UNCONFIRMED_FIELD_NUMBER, true);
-        writeFixed32(output, TaskRecord.ENQUEUE_CALL_ID_PREFIX_FIELD_NUMBER, enqueueCallIdPrefix);
-        writeVarint(output, TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
+        output.writeFixed32(TaskRecord.ENQUEUE_CALL_ID_PREFIX_FIELD_NUMBER, enqueueCallIdPrefix);
+        output.writeVarint(TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
         for (int i = 0; i < extensionIds.size(); i++)
-            output.writeFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
-        writeVarint(output, TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
+            output.writePresentFixed64(TaskRecord.EXTENSION_IDS_FIELD_NUMBER, extensionIds.get(i));
+        output.writeVarint(TaskRecord.STATE_CHANGE_ID_FIELD_NUMBER, stateChangeId);
     }
 
-    private void writeOrderingKey(CodedOutputStream output) throws IOException {
-        if (!orderingKey.isEmpty()) output.writeString(TaskRecord.ORDERING_KEY_FIELD_NUMBER, orderingKey);
-        if (!keyRow.isEmpty()) output.writeBytes(TaskRecord.KEY_ROW_FIELD_NUMBER, keyRow);
-    }
-
-    private static void writeVarint(CodedOutputStream output, int fieldNumber, long value) throws IOException {
-        if (value != 0) output.writeUInt64(fieldNumber, value);
-    }
-
-    private static void writeFixed64(CodedOutputStream output, int fieldNumber, long value) throws IOException {
-        if (value != 0) output.writeFixed64(fieldNumber, value);
-    }
-
-    private static void writeFixed32(CodedOutputStream output, int fieldNumber, int value) throws IOException {
-        if (value != 0) output.writeFixed32(fieldNumber, value);
+    private void writeOrderingKey(FieldWriter output) {
+        output.writeBytes(TaskRecord.ORDERING_KEY_FIELD_NUMBER, orderingKey);
+        if (keyRow != null) keyRow.writeRowKey(output, TaskRecord.KEY_ROW_FIELD_NUMBER, RowKeys.KEY);
     }
 }

@@ -1,9 +1,9 @@
 package io.fenceq.core.format;
 
 import com.google.protobuf.ByteString;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 
 /**
  * The copy of a task's record in its pointer, which saves a drain from reading task rows: their keys are random, and
@@ -19,12 +19,12 @@ public final class RecordCopies {
     private RecordCopies() {}
 
     /** Returns the record of a ready task, from a pointer that has a copy. */
-    public static TaskRecord restoreReadyRecord(TaskPointer pointer) {
+    public static TaskRecord restoreReadyRecord(IndexEntry pointer) {
         return parseCopy(pointer).setState(TaskState.READY).build();
     }
 
     /** Returns the record of a successor, from a pointer that has a copy and its ordering key. */
-    public static TaskRecord restoreSuccessorRecord(TaskPointer pointer, String orderingKey, ByteString keyRow) {
+    public static TaskRecord restoreSuccessorRecord(IndexEntry pointer, String orderingKey, ByteString keyRow) {
         return parseCopy(pointer)
                 .setState(TaskState.WAITING)
                 .setIsSuccessor(true)
@@ -33,8 +33,8 @@ public final class RecordCopies {
                 .build();
     }
 
-    public static boolean hasCopy(TaskPointer pointer) {
-        return !pointer.getRecord().isEmpty();
+    public static boolean hasCopy(IndexEntry pointer) {
+        return !pointer.recordCopy().isEmpty();
     }
 
     public static boolean isCopyable(MutableTaskRecord record) {
@@ -44,13 +44,14 @@ public final class RecordCopies {
     /** Returns the copy for a ready task or a successor, which is empty if the task gets none. */
     public static ByteString createCopy(MutableTaskRecord record, RowEncoder encoder) {
         if (!isCopyable(record)) return ByteString.EMPTY;
-        ByteString bytes = encoder.toByteString(record::writeCopyTo);
-        return bytes.size() <= MAX_COPY_BYTES ? bytes : ByteString.EMPTY;
+        FieldWriter output = encoder.beginValue();
+        record.writeCopyTo(output);
+        return output.size() <= MAX_COPY_BYTES ? output.toByteString() : ByteString.EMPTY;
     }
 
-    private static TaskRecord.Builder parseCopy(TaskPointer pointer) {
-        return RowValues.parseValue(TaskRecord.parser(), pointer.getRecord().toByteArray()).toBuilder()
-                .setTaskId(pointer.getTaskId())
-                .setBodyBytes(pointer.getBodyBytes());
+    private static TaskRecord.Builder parseCopy(IndexEntry pointer) {
+        return RowValues.parseValue(TaskRecord.parser(), pointer.recordCopy().toByteArray()).toBuilder()
+                .setTaskId(pointer.taskId())
+                .setBodyBytes(pointer.bodyBytes());
     }
 }

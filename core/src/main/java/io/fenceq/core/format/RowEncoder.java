@@ -1,50 +1,30 @@
 package io.fenceq.core.format;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.MessageLite;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Mutations;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
-/** Encodes row values in one reused buffer, which stays in the processor's cache and needs no size in advance. */
+/** Encodes row values in one reused buffer, which stays in the processor's cache. */
 public final class RowEncoder {
-    private static final int INITIAL_BUFFER_BYTES = 1 << 10;
-
-    /** A protobuf message, or an object that writes the fields of one. */
-    public interface Value {
-        void writeTo(CodedOutputStream output) throws IOException;
-    }
-
     /** Grows to at most twice the largest row, which request validation limits. */
-    private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+    private final FieldWriter value = new FieldWriter();
 
-    /** Returns the length of the encoded value. */
-    public int putRow(Mutations.Builder mutations, byte[] key, Value value, long expiresAtMillis) {
-        int length = encodeValue(value);
-        mutations.put(key, buffer, length, expiresAtMillis);
-        return length;
+    /** Returns the writer of the next value. */
+    public FieldWriter beginValue() {
+        value.clear();
+        return value;
     }
 
-    public void putRow(Mutations.Builder mutations, byte[] key, Value value) {
-        putRow(mutations, key, value, Mutations.NEVER_EXPIRES);
+    /** Puts the value that was written since {@link #beginValue}, and returns its length. */
+    @CanIgnoreReturnValue
+    public int putValue(Mutations.Builder mutations, byte[] key, long expiresAtMillis) {
+        mutations.put(key, value.getArray(), value.size(), expiresAtMillis);
+        return value.size();
     }
 
-    ByteString toByteString(Value value) {
-        int length = encodeValue(value);
-        return ByteString.copyFrom(buffer, 0, length);
-    }
-
-    private int encodeValue(Value value) {
-        while (true) {
-            CodedOutputStream output = CodedOutputStream.newInstance(buffer);
-            try {
-                value.writeTo(output);
-                return output.getTotalBytesWritten();
-            } catch (CodedOutputStream.OutOfSpaceException e) {
-                buffer = new byte[2 * buffer.length];
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
+    public void putRow(Mutations.Builder mutations, byte[] key, MessageLite message) {
+        beginValue().writeFields(message);
+        putValue(mutations, key, Mutations.NEVER_EXPIRES);
     }
 }

@@ -81,7 +81,6 @@ public final class RowKeys {
     public static final byte DESCRIPTOR_SUFFIX = 0;
     public static final byte RECORD_SUFFIX = 1;
 
-    private static final int DIGEST_BYTES = 16;
     public static final int MAX_NAME_BYTES = 200;
 
     // Reused for every digest: Guava's hash function would clone one each time.
@@ -123,11 +122,19 @@ public final class RowKeys {
         return contentDigest.digestContent(orderingKey, payload);
     }
 
-    private ByteString digestKey(byte table, long id, String text) {
+    /** The payload is a range of {@code bytes}. */
+    public long digestContent(byte[] orderingKey, byte[] bytes, int payloadOffset, int payloadLength) {
+        return contentDigest.digestContent(orderingKey, bytes, payloadOffset, payloadLength);
+    }
+
+    /** Returns the digest of a queue ID and a task key, or of a group ID and an ordering key. {@code text} is in UTF-8. */
+    public RowDigest digestKey(long id, byte[] text) {
         sha256.update(number.putLong(0, id).array());
-        byte[] digest = sha256.digest(text.getBytes(StandardCharsets.UTF_8));
-        digest[0] = table;
-        return ByteString.copyFrom(digest, 0, 1 + DIGEST_BYTES);
+        return RowDigest.fromRowKey(sha256.digest(text), 0);
+    }
+
+    private ByteString digestKey(byte table, long id, String text) {
+        return digestKey(id, text.getBytes(StandardCharsets.UTF_8)).toRowKey(table);
     }
 
     public static byte[] forTable(int table) {
@@ -191,9 +198,17 @@ public final class RowKeys {
     }
 
     public static byte[] forSuccessor(ByteString keyRow, long taskId) {
-        ByteBuffer key = ByteBuffer.allocate(1 + keyRow.size() + Long.BYTES).put(SUCCESSOR);
-        keyRow.copyTo(key);
-        return key.putLong(taskId).array();
+        return forSuccessor(RowDigest.fromRowKey(keyRow), taskId);
+    }
+
+    public static byte[] forSuccessor(RowDigest key, long taskId) {
+        return ByteBuffer.allocate(1 + RowDigest.ROW_KEY_BYTES + Long.BYTES)
+                .put(SUCCESSOR)
+                .put(KEY)
+                .putLong(key.high())
+                .putLong(key.low())
+                .putLong(taskId)
+                .array();
     }
 
     /** A long name is cut to fit the store's key limit, and told apart by its digest. */

@@ -1,10 +1,10 @@
 package io.fenceq.core.format;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.io.IOException;
 
 /**
@@ -48,33 +48,27 @@ public final class TaskRecords {
 
     /** Returns the value that a broker would store. */
     public static byte[] encodeRecord(TaskRecord record) {
-        return new RowEncoder()
-                .toByteString(output -> writeRecord(new MutableTaskRecord(record), output))
-                .toByteArray();
+        var output = new FieldWriter();
+        writeRecord(new MutableTaskRecord(record), output);
+        return output.toByteArray();
     }
 
-    public static void writeRecord(MutableTaskRecord record, CodedOutputStream output) throws IOException {
+    public static void writeRecord(MutableTaskRecord record, FieldWriter output) {
         if (!isPackable(record)) {
             record.writeTo(output);
             return;
         }
-        TaskEvent lease = record.history.get(0);
-        output.write(PACKED_MARKER);
-        output.writeUInt64NoTag(record.taskId);
-        output.writeFixed64NoTag(record.contentDigest);
-        output.writeFixed32NoTag(record.enqueueCallId);
-        output.writeFixed32NoTag(record.completionCallId);
-        output.writeInt64NoTag(record.deadlineMillis);
-        output.writeInt64NoTag(lease.getTime());
-        output.writeStringNoTag(lease.getActor());
-        output.writeInt64NoTag(record.history.get(1).getTime() - lease.getTime());
+        output.writeRawByte(PACKED_MARKER);
+        output.writeRawVarint(record.taskId);
+        output.writeRawFixed64(record.contentDigest);
+        output.writeRawFixed32(record.enqueueCallId);
+        output.writeRawFixed32(record.completionCallId);
+        output.writeRawVarint(record.deadlineMillis);
+        record.history.writePacked(output);
         record.writeUnpackedFields(output);
     }
 
     private static boolean isPackable(MutableTaskRecord record) {
-        return record.state == TaskState.COMPLETED
-                && record.attempt == 1
-                && record.history.size() == 2
-                && record.history.get(0).getType() == TaskEvent.Type.LEASED;
+        return record.state == TaskState.COMPLETED && record.attempt == 1 && record.history.isPackable();
     }
 }

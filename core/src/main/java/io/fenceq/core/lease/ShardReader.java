@@ -72,7 +72,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         var row = new RowRead(key, callback);
         read.rows.add(row);
         read.expectedBytes += Math.max(MIN_ROW_BYTES, expectedBytes);
-        return () -> row.callback = null;
+        return row;
     }
 
     public void scanRows(byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
@@ -162,7 +162,8 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         }
     }
 
-    private static final class RowRead {
+    /** Running it cancels the read. */
+    private static final class RowRead implements Runnable {
         final byte[] key;
 
         /** Null once the read is cancelled. */
@@ -172,6 +173,11 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         RowRead(byte[] key, ValueCallback callback) {
             this.key = key;
             this.callback = callback;
+        }
+
+        @Override
+        public void run() {
+            callback = null;
         }
     }
 

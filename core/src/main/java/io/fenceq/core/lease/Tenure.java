@@ -2,10 +2,12 @@ package io.fenceq.core.lease;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
@@ -66,6 +68,10 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private static final class Batch {
         final long sequence;
         final List<CommitCallback> callbacks = new ArrayList<>();
+
+        @Nullable
+        CommitOutput output;
+
         long estimatedBytes;
         boolean isNeeded;
         boolean hasCompletion;
@@ -129,6 +135,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     public int getShard() {
         return shard;
+    }
+
+    /** Returns a random number that no client learns. */
+    public long getOwnerId() {
+        return owner;
     }
 
     public long getTenureEpoch() {
@@ -204,6 +215,22 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         }
         open.callbacks.add(callback);
         requestCommit(0);
+    }
+
+    /** Returns the writer of one message that must await the next commit. {@link #sendAfterCommit} ends the message. */
+    public FieldWriter beginOutput() {
+        if (isFenced) return new FieldWriter();
+        if (open.output == null) {
+            open.output = new CommitOutput(context.writers);
+            afterCommit(open.output);
+        }
+        return open.output.writer;
+    }
+
+    /** Like {@link #afterCommit}, for the message that has been written since {@link #beginOutput}. */
+    public void sendAfterCommit(CommitOutput.Recipient recipient) {
+        if (isFenced) recipient.onAbandoned(false);
+        else requireNonNull(open.output).addRecipient(recipient);
     }
 
     /** Makes the open batch commit, with about {@code bytes} more of changes. */

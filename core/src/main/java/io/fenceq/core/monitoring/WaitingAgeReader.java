@@ -5,10 +5,9 @@ import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.format.TaskRecords;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
@@ -113,16 +112,14 @@ final class WaitingAgeReader {
                     1,
                     page -> {
                         if (page.rows().isEmpty()) finishRead(0);
-                        else
-                            readTask(RowValues.parseValue(
-                                    TaskPointer.parser(), page.rows().get(0).value()));
+                        else readTask(IndexEntry.parseEntry(page.rows().get(0).value()));
                     });
         }
 
-        private void readTask(TaskPointer pointer) {
-            fromTaskId = pointer.getTaskId();
+        private void readTask(IndexEntry pointer) {
+            fromTaskId = pointer.taskId();
             storage.reader.readRow(
-                    pointer.getTaskRow().toByteArray(),
+                    pointer.taskRow().toKeyBytes(RowKeys.TASK),
                     TaskRow.estimateBytes(pointer),
                     value -> finishRead(value == null ? 0 : computeAgeMillis(TaskRecords.parseRecord(value))));
         }

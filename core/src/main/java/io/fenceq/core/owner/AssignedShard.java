@@ -3,38 +3,33 @@ package io.fenceq.core.owner;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.admission.EnqueueTarget;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.PendingRequestLimit;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.lease.LeaseAcquisition;
 import io.fenceq.core.metrics.CoreMetrics.Latency;
 import io.fenceq.core.proto.SessionNotice;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.ShardListener;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.request.RequestOperations;
 import io.fenceq.core.shard.takeover.ShardLoader;
-import io.fenceq.protocol.Enqueues;
-import io.fenceq.protocol.v1.Request;
 import java.util.ArrayDeque;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard that placement assigns to this broker. It is acquired, and acquired again whenever its tenure is fenced. */
-final class AssignedShard implements ShardListener, EnqueueTarget {
+final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Listener {
     private static final long MAX_HOLD_TIME_NANOS = SECOND;
     /** The share of the owner's pending requests that one shard may have, so that a flooded queue spares the others. */
     private static final int ADMISSION_SHARE = 4;
-
-    private record HeldRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {}
 
     private final Owner owner;
     private final int id;
     private final PendingRequestLimit admission;
     // Requests that arrived before the shard was open.
-    private final ArrayDeque<HeldRequest> heldRequests = new ArrayDeque<>();
+    private final ArrayDeque<ShardCall> heldRequests = new ArrayDeque<>();
     private final Timers.Timer holdTimer;
     private LeaseAcquisition acquisition;
     private @Nullable Shard shard;
@@ -63,43 +58,49 @@ final class AssignedShard implements ShardListener, EnqueueTarget {
         return shard != null && shard.isOpen();
     }
 
-    void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        if (isOpen() && Enqueues.countTasks(request.getRequest()) > 0) {
-            owner.admissionControl.getScheduler(id).submitEnqueue(request, responder, this);
-        } else {
-            admitRequest(request, responder);
-        }
+    void handleCall(ShardCall call) {
+        if (isOpen() && call.isEnqueue())
+            owner.admissionControl.getScheduler(id).submitEnqueue(call, this);
+        else admitCall(call);
     }
 
     /** The shard may have closed while the enqueue waited. */
     @Override
-    public void startEnqueue(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        if (isOpen()) admitRequest(request, responder);
-        else responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
+    public void startEnqueue(ShardCall call) {
+        if (isOpen()) admitCall(call);
+        else call.reject(ShardResponse.Rejection.NOT_OWNER);
     }
 
-    private void admitRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        Request clientRequest = request.getRequest();
+    private void admitCall(ShardCall call) {
         // The scheduler limits the enqueues of an open shard.
-        boolean isScheduled = isOpen() && Enqueues.countTasks(clientRequest) > 0;
-        PendingRequestLimit limit = isScheduled || admission.hasCapacity(clientRequest) ? owner.admission : admission;
-        if (!limit.hasCapacity(clientRequest)) {
-            responder.accept(ShardResponse.newBuilder().setResponse(limit.createRefusal()));
+        boolean isScheduled = isOpen() && call.isEnqueue();
+        PendingRequestLimit limit = isScheduled || hasCapacity(admission, call) ? owner.admission : admission;
+        if (!hasCapacity(limit, call)) {
+            call.answer(ShardResponse.newBuilder().setResponse(limit.createRefusal()));
             return;
         }
-        admission.add(clientRequest);
-        owner.admission.add(clientRequest);
-        Consumer<ShardResponse.Builder> admittedResponder = response -> {
-            admission.remove(clientRequest);
-            owner.admission.remove(clientRequest);
-            responder.accept(response);
-        };
+        countCall(call, 1);
+        call.addListener(this);
         if (shard != null && shard.isOpen()) {
-            RequestOperations.startRequest(shard, request, admittedResponder);
+            RequestOperations.startRequest(shard, call);
         } else {
-            heldRequests.add(new HeldRequest(request, admittedResponder));
+            heldRequests.add(call);
             holdTimer.scheduleWithin(MAX_HOLD_TIME_NANOS);
         }
+    }
+
+    @Override
+    public void onAnswered(ShardCall call, boolean isSuccessful) {
+        countCall(call, -1);
+    }
+
+    private static boolean hasCapacity(PendingRequestLimit limit, ShardCall call) {
+        return limit.hasCapacity(call.tasks.size(), call.receipt != null, call.heapBytes);
+    }
+
+    private void countCall(ShardCall call, int sign) {
+        admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, sign);
+        owner.admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, sign);
     }
 
     void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {
@@ -137,8 +138,8 @@ final class AssignedShard implements ShardListener, EnqueueTarget {
         countAsOwned(isOpen());
         owner.context.metrics.recordLatency(Latency.TAKEOVER, owner.context.getNanos() - acquisitionStartNanos);
         holdTimer.cancel();
-        for (HeldRequest held; (held = heldRequests.poll()) != null; ) {
-            RequestOperations.startRequest(openedShard, held.request, held.responder);
+        for (ShardCall held; (held = heldRequests.poll()) != null; ) {
+            RequestOperations.startRequest(openedShard, held);
         }
     }
 
@@ -189,8 +190,8 @@ final class AssignedShard implements ShardListener, EnqueueTarget {
 
     private void rejectHeldRequests() {
         holdTimer.cancel();
-        for (HeldRequest held; (held = heldRequests.poll()) != null; ) {
-            held.responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
+        for (ShardCall held; (held = heldRequests.poll()) != null; ) {
+            held.reject(ShardResponse.Rejection.NOT_OWNER);
         }
     }
 }

@@ -3,9 +3,9 @@ package io.fenceq.core.owner;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.MemoryBudget;
-import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
@@ -14,7 +14,6 @@ import io.fenceq.core.proto.PoolSubscription;
 import io.fenceq.core.proto.Probe;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.Recall;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
@@ -25,7 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 
 /** The owner's end of one gateway's link. */
-final class GatewayConnection implements LinkListener<GatewayFrame> {
+final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.Responder {
     // The indexes of the encoded fields of a frame.
     static final int HAND_OUTS = 0;
     private static final int RESPONSES = 1;
@@ -134,11 +133,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
         for (PollOffer offer : frame.getPollOffersList()) {
             owner.dispatcher.pollTurns.setWaitingPollCount(getSubscriber(offer.getPoolId()), offer.getPollCount());
         }
-        for (ShardRequest request : PeerFrames.parseRequests(frame)) {
-            long id = request.getId();
-            owner.handleRequest(
-                    request, response -> sendResponse(response.setId(id).build()));
-        }
+        owner.callDecoder.decodeCalls(frame.getRequests(), this, owner::handleCall);
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());
@@ -182,7 +177,8 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
     }
 
     /** A query's large answer is not added to a full link. The gateway repeats a request whose outcome is in doubt. */
-    private void sendResponse(ShardResponse result) {
+    @Override
+    public void sendResponse(ShardResponse result) {
         Response answer = result.getResponse();
         boolean isQuery = answer.hasExtendLease()
                 || answer.hasListTasks()
@@ -197,5 +193,10 @@ final class GatewayConnection implements LinkListener<GatewayFrame> {
                                 .build()
                         : result;
         appendEncoded(RESPONSES).writeDelimitedMessage(response);
+    }
+
+    @Override
+    public void sendEncodedResponse(byte[] bytes, int offset, int length) {
+        appendEncoded(RESPONSES).writeRawBytes(bytes, offset, length);
     }
 }

@@ -6,6 +6,8 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.fenceq.core.admission.AdmissionControl;
+import io.fenceq.core.call.CallDecoder;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.PendingRequestLimit;
@@ -19,7 +21,6 @@ import io.fenceq.core.proto.DescribeOwner;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.OwnerReport;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.ratelimit.PermitSource;
 import io.fenceq.core.shard.Shard;
@@ -27,8 +28,9 @@ import io.fenceq.core.shard.ShardResources;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.MembershipView;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +61,9 @@ public final class Owner {
     final PendingRequestLimit admission;
     final AdmissionControl admissionControl;
     final FrameWriter.Outbox outbox;
+    final CallDecoder callDecoder = new CallDecoder();
 
-    private final Map<Integer, AssignedShard> shardsById = new LinkedHashMap<>();
+    private final Int2ObjectMap<AssignedShard> shardsById = new Int2ObjectLinkedOpenHashMap<>();
     private final Set<AssignedShard> pendingHandOvers = new LinkedHashSet<>();
     private final Map<Long, GatewayConnection> connectionsByGatewayId = new TreeMap<>();
     private final Map<Long, GatewayConnection> localConnectionsByGatewayId = new TreeMap<>();
@@ -121,19 +124,19 @@ public final class Owner {
         reporter.describeShards(query, callback);
     }
 
-    void handleRequest(ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        AssignedShard shard = shardsById.get(request.getShard());
-        if (shard == null) responder.accept(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.NOT_OWNER));
-        else if (request.hasDescribeOwner())
+    void handleCall(ShardCall call) {
+        AssignedShard shard = shardsById.get(call.shard);
+        if (shard == null) {
+            call.reject(ShardResponse.Rejection.NOT_OWNER);
+        } else if (call.request.hasDescribeOwner()) {
             host.describeBroker(
-                    request.getDescribeOwner(),
-                    report -> responder.accept(ShardResponse.newBuilder().setOwnerReport(report)));
-        else {
-            // Bulk work takes whatever capacity is spare. As load, it would push the other shards to other
-            // brokers.
-            if (!admissionControl.getScheduler(request.getShard()).hasFloodedQueue(request.getShard()))
-                host.recordRequests(request.getShard(), Math.max(1, request.getQueueIdsCount()));
-            shard.handleRequest(request, responder);
+                    call.request.getDescribeOwner(),
+                    report -> call.answer(ShardResponse.newBuilder().setOwnerReport(report)));
+        } else {
+            // Bulk work takes whatever capacity is spare. As load, it would push the other shards to other brokers.
+            if (!admissionControl.getScheduler(call.shard).hasFloodedQueue(call.shard))
+                host.recordRequests(call.shard, Math.max(1, call.tasks.size() + call.request.getQueueIdsCount()));
+            shard.handleCall(call);
         }
     }
 

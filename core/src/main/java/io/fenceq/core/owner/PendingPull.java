@@ -3,9 +3,9 @@ package io.fenceq.core.owner;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.proto.CreditReturn;
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.shard.partition.LeaseGrant;
+import io.fenceq.protocol.wire.FieldWriter;
 
 /** A pull at its owner. Each credit is unused, reserved for a lease that is not committed yet, or answered. */
 final class PendingPull implements LeaseGrant {
@@ -112,8 +112,12 @@ final class PendingPull implements LeaseGrant {
     }
 
     @Override
-    public void onHandOut(HandOut handOut, int bodyBytes) {
-        subscriber.connection.appendEncoded(GatewayConnection.HAND_OUTS).writeDelimitedMessage(handOut);
+    public FieldWriter beginHandOut() {
+        return subscriber.connection.appendEncoded(GatewayConnection.HAND_OUTS);
+    }
+
+    @Override
+    public void onHandOut(int bodyBytes) {
         if (pull.getAllowsPrefetch()) {
             prefetcher.recordHandOut(subscriber);
             dispatcher.markChanged(subscriber.subscription);

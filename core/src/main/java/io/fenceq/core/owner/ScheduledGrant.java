@@ -1,9 +1,9 @@
 package io.fenceq.core.owner;
 
 import io.fenceq.core.admission.WorkScheduler;
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.shard.partition.LeaseGrant;
+import io.fenceq.protocol.wire.FieldWriter;
 
 /** One credit of a pull, for a hand-out that admission control has admitted and must be told about. */
 record ScheduledGrant(LeaseGrant pull, WorkScheduler scheduler, long startNanos) implements LeaseGrant {
@@ -34,9 +34,14 @@ record ScheduledGrant(LeaseGrant pull, WorkScheduler scheduler, long startNanos)
     }
 
     @Override
-    public void onHandOut(HandOut handOut, int bodyBytes) {
+    public FieldWriter beginHandOut() {
+        return pull.beginHandOut();
+    }
+
+    @Override
+    public void onHandOut(int bodyBytes) {
         scheduler.finishHandOut(bodyBytes, startNanos, true);
-        pull.onHandOut(handOut, bodyBytes);
+        pull.onHandOut(bodyBytes);
     }
 
     @Override

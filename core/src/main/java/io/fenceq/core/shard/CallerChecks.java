@@ -49,7 +49,7 @@ public final class CallerChecks {
 
     /** A task that finished under 0.4.0 has neither its queue nor its secret, but its workers need their answers. */
     private static boolean mayBeLateReceipt(RequestOperation operation, TaskRow task, long receiptTaskId) {
-        List<TaskEvent> events = task.record.history;
+        List<TaskEvent> events = task.record.history.toList();
         long finishMillis = events.isEmpty() ? 0 : events.get(events.size() - 1).getTime();
         return receiptTaskId == task.record.taskId
                 && operation.shard.context.getWallMillis() - finishMillis <= MAX_RECEIPT_DELAY_MILLIS;

@@ -25,7 +25,7 @@ public final class LeaseNotices {
                         .setPartition(partition.getIndex())
                         .setTaskId(task.record.taskId)
                         .setAttempt(task.record.attempt)
-                        .setReceipt(task.formatReceipt()))
+                        .setReceipt(task.createReceipt().format()))
                 .build();
         shard.pendingNoticeCount++;
         runAfterHandOut(shard, task, () -> {

@@ -3,6 +3,7 @@ package io.fenceq.core.shard;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.ChangeRecord;
@@ -17,6 +18,7 @@ import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 public abstract class RequestOperation extends TimedOperation {
     public final Shard shard;
     public final ShardRequest request;
-    private final Consumer<ShardResponse.Builder> responder;
+    protected final ShardCall call;
 
-    public RequestOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+    public RequestOperation(Shard shard, ShardCall call) {
         super(shard.operations);
         this.shard = shard;
-        this.request = request;
-        this.responder = responder;
+        this.call = call;
+        request = call.request;
+        call.setTenure(shard.tenure.getTenureEpoch(), shard.dataLoss.getHistoryId());
     }
 
     /** The shard is open. */
@@ -40,7 +43,7 @@ public abstract class RequestOperation extends TimedOperation {
 
     /** Returns whether {@code storedCallId} was stored by an earlier try of the call {@code callId}. */
     public final boolean isOwnEffect(int storedCallId, int callId) {
-        return request.getIsInDoubt() && storedCallId == callId;
+        return call.isInDoubt && storedCallId == callId;
     }
 
     /** Like {@link #requireChange}, but a change whose change_id another change has used gets a row of its own. */
@@ -68,15 +71,20 @@ public abstract class RequestOperation extends TimedOperation {
 
             @Override
             public void onAbandoned(boolean wasSent) {
-                reject(wasSent ? Rejection.IN_DOUBT : Rejection.NOT_OWNER);
+                call.onAbandoned(wasSent);
             }
         });
     }
 
     public final void replyAfterCommit(Response.Builder response) {
         // The ID saves the gateway from rebuilding the response.
-        replyAfterCommit(ShardResponse.newBuilder()
-                .setResponse(response.setId(request.getRequest().getId())));
+        replyAfterCommit(ShardResponse.newBuilder().setResponse(response.setId(call.clientRequestId)));
+    }
+
+    /** Like {@link #replyAfterCommit(Response.Builder)}, without a message object. See {@link ShardCall#writeResponse}. */
+    protected final void replyAfterCommit(int resultFieldNumber, Consumer<FieldWriter> resultWriter) {
+        call.writeResponse(shard.tenure.beginOutput(), resultFieldNumber, resultWriter);
+        shard.tenure.sendAfterCommit(call);
     }
 
     public final void failAfterCommit(ErrorCode code, String detail) {
@@ -86,8 +94,7 @@ public abstract class RequestOperation extends TimedOperation {
     /** Only for an answer that no later owner can contradict. */
     public final void replyNow(ShardResponse.Builder response) {
         if (response.getQueuesCount() > 0) response.addAllSeenHistoryIds(request.getSeenHistoryIdsList());
-        responder.accept(
-                response.setTenureEpoch(shard.tenure.getTenureEpoch()).setHistoryId(shard.dataLoss.getHistoryId()));
+        call.answer(response);
     }
 
     /** Only for a retryable error of an operation that changed nothing. */
@@ -131,7 +138,7 @@ public abstract class RequestOperation extends TimedOperation {
 
     @Override
     protected final boolean isPastDeadline() {
-        return request.hasDeadlineMillis() && shard.context.getNanos() / MILLISECOND > request.getDeadlineMillis();
+        return shard.context.getNanos() / MILLISECOND > call.deadlineMillis;
     }
 
     @Override

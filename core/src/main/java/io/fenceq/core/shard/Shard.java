@@ -1,12 +1,12 @@
 package io.fenceq.core.shard;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.PartitionTotals;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import io.fenceq.core.shard.operation.Operation;
@@ -214,7 +214,7 @@ public final class Shard {
 
         @Override
         public PendingLease startLease(
-                QueuePartition partition, TaskPointer pointer, LeaseGrant grant, @Nullable Permit permit) {
+                QueuePartition partition, IndexEntry pointer, LeaseGrant grant, @Nullable Permit permit) {
             var lease = new LeaseOperation(Shard.this, partition, pointer, grant, permit);
             operations.execute(lease);
             if (!lease.isEnded()) lease.reserveLease();

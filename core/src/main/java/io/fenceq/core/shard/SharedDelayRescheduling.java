@@ -45,7 +45,7 @@ final class SharedDelayRescheduling extends Operation {
         if (page.hasMore()) {
             long lastTaskId = IndexPages.parsePointer(
                             page.rows().get(page.rows().size() - 1))
-                    .getTaskId();
+                    .taskId();
             shard.operations.execute(new SharedDelayRescheduling(shard, partition, passNumber, lastTaskId + 1));
         } else {
             partition.sharedDelay.finishPass();

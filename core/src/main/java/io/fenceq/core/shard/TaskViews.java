@@ -1,15 +1,19 @@
 package io.fenceq.core.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.MutableTaskRecord;
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.protocol.wire.FieldReader;
+import io.fenceq.protocol.wire.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a task's row to the messages that clients see. */
@@ -18,43 +22,54 @@ public final class TaskViews {
 
     /** The task's body is in memory. */
     public static LeasedTask createLeasedTask(Shard shard, TaskRow task, long leaseMillis) {
+        var output = new FieldWriter();
+        writeLeasedTask(shard, task, leaseMillis, output);
+        return RowValues.parseValue(LeasedTask.parser(), output.toByteArray());
+    }
+
+    /** Writes the fields of a {@link LeasedTask}. The task's body is in memory. */
+    static void writeLeasedTask(Shard shard, TaskRow task, long leaseMillis, FieldWriter output) {
         QueuePartition partition = shard.getPartition(task);
         MutableTaskRecord record = task.record;
-        TaskBody body = requireNonNull(task.body);
-        LeasedTask.Builder leased = LeasedTask.newBuilder()
-                .setQueue(partition.getQueueName())
-                .setQueueId(partition.getQueueId())
-                .setPartition(partition.getIndex())
-                .setTaskId(record.taskId)
-                .setTaskKey(formatTaskKey(shard, task))
-                .setPayload(body.getPayload())
-                .setEnqueuedAt(record.enqueuedAt)
-                .setAttempt(record.attempt)
-                .setLeaseMillis(leaseMillis)
-                .setReceipt(task.formatReceipt());
-        if (task.hasOrderingKey()) leased.setOrderingKey(record.orderingKey);
-        if (body.getHeadersCount() > 0) leased.putAllHeaders(body.getHeadersMap());
-        if (record.skippedAttemptCount > 0) leased.setSkippedAttemptCount(record.skippedAttemptCount);
-        if (record.unconfirmedAttemptCount > 0) leased.setUnconfirmedAttemptCount(record.unconfirmedAttemptCount);
-        if (record.isUnconfirmed) leased.setUnconfirmed(true);
-        if (record.getStep() > 1) leased.setStep(record.getStep());
-        return leased.build();
+        output.writeBytes(LeasedTask.QUEUE_FIELD_NUMBER, partition.getEncodedQueueName());
+        output.writeVarint(LeasedTask.TASK_ID_FIELD_NUMBER, record.taskId);
+        output.writeBytes(
+                LeasedTask.TASK_KEY_FIELD_NUMBER,
+                record.originQueueId == 0
+                        ? record.taskKey
+                        : formatTaskKey(shard, task).getBytes(UTF_8));
+        output.writeBytes(LeasedTask.ORDERING_KEY_FIELD_NUMBER, record.orderingKey);
+        byte[] body = requireNonNull(task.body);
+        for (var input = new FieldReader(body, 0, body.length); input.hasRemaining(); ) {
+            boolean isPayload = input.readFieldNumber() == TaskBody.PAYLOAD_FIELD_NUMBER;
+            output.copyBytes(isPayload ? LeasedTask.PAYLOAD_FIELD_NUMBER : LeasedTask.HEADERS_FIELD_NUMBER, input);
+        }
+        output.writeVarint(LeasedTask.ENQUEUED_AT_FIELD_NUMBER, record.enqueuedAt);
+        output.writeVarint(LeasedTask.ATTEMPT_FIELD_NUMBER, record.attempt);
+        output.writeVarint(LeasedTask.LEASE_MILLIS_FIELD_NUMBER, leaseMillis);
+        output.writeBytes(LeasedTask.RECEIPT_FIELD_NUMBER, task.createReceipt().encodeText());
+        output.writeVarint(LeasedTask.PARTITION_FIELD_NUMBER, partition.getIndex());
+        output.writeVarint(LeasedTask.QUEUE_ID_FIELD_NUMBER, partition.getQueueId());
+        output.writeVarint(LeasedTask.SKIPPED_ATTEMPT_COUNT_FIELD_NUMBER, record.skippedAttemptCount);
+        if (record.getStep() > 1) output.writeVarint(LeasedTask.STEP_FIELD_NUMBER, record.getStep());
+        output.writeVarint(LeasedTask.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, record.unconfirmedAttemptCount);
+        output.writeBool(LeasedTask.UNCONFIRMED_FIELD_NUMBER, record.isUnconfirmed);
     }
 
     /** Returns the status of an unfinished or dead-lettered task. */
     public static TaskStatus createStatus(RequestOperation operation, TaskRow task) {
         return createStatus(
-                operation, task, operation.shard.partitions.getOriginPartition(task), task.record.taskKey, null);
+                operation, task, operation.shard.partitions.getOriginPartition(task), task.record.getTaskKey(), null);
     }
 
     /** Returns the task key of the current step of an unfinished or dead-lettered task. */
     public static String formatTaskKey(Shard shard, TaskRow task) {
-        if (task.record.originQueueId == 0) return task.record.taskKey;
+        if (task.record.originQueueId == 0) return task.record.getTaskKey();
         return new StepKey(
                         shard.getPartition(task).getQueueName(),
                         task.record.getStep(),
                         shard.partitions.getOriginPartition(task).getQueueName(),
-                        task.record.taskKey)
+                        task.record.getTaskKey())
                 .format();
     }
 
@@ -83,8 +98,8 @@ public final class TaskViews {
                 .setAttempt(record.attempt)
                 .setFailureCount(record.failureCount)
                 .setAwaitsRetry(task.awaitsRetry())
-                .addAllHistory(record.history);
-        if (task.hasOrderingKey()) status.setOrderingKey(record.orderingKey);
+                .addAllHistory(record.history.toList());
+        if (task.hasOrderingKey()) status.setOrderingKey(record.getOrderingKey());
         if (!task.isRetired()) status.setEnqueuedAt(record.enqueuedAt);
         if (task.hasWallTimer()) {
             status.setRemainingMillis(Math.max(0, task.getWallDueMillis() - shard.context.getWallMillis()));

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -19,17 +20,19 @@ class MutableTaskRecordTest {
     @Test
     void everyFieldIsEncodedAsTheGeneratedClassReadsIt() throws InvalidProtocolBufferException {
         var random = new Random(1);
-        var encoder = new RowEncoder();
+
         for (int i = 0; i < RECORD_COUNT; i++) {
             TaskRecord.Builder builder = TaskRecord.newBuilder();
             for (FieldDescriptor field : TaskRecord.getDescriptor().getFields()) {
                 if (random.nextBoolean()) builder.setField(field, createValue(field, random));
             }
+            if (!builder.getKeyRow().isEmpty()) builder.setKeyRow(new RowKeys().forOrderingKey(i, "account"));
             TaskRecord expected = builder.build();
 
-            ByteString encoded = encoder.toByteString(new MutableTaskRecord(expected)::writeTo);
+            var output = new FieldWriter();
+            new MutableTaskRecord(expected).writeTo(output);
 
-            assertEquals(expected, TaskRecord.parseFrom(encoded));
+            assertEquals(expected, TaskRecord.parseFrom(output.toByteArray()));
         }
     }
 

@@ -56,6 +56,10 @@ public final class FieldReader {
         return WireFormat.getTagFieldNumber(tag);
     }
 
+    public boolean isLengthDelimited() {
+        return WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    }
+
     public long readVarint() {
         checkWireType(WireFormat.WIRETYPE_VARINT);
         return readRawVarint();

@@ -88,6 +88,12 @@ public final class FieldWriter {
         writeRawBytes(source, offset, length);
     }
 
+    /** Copies the length-delimited value at which {@code input} stands to the field {@code fieldNumber}. */
+    public void copyBytes(int fieldNumber, FieldReader input) {
+        int length = input.readLength();
+        writePresentBytes(fieldNumber, input.getArray(), input.skipBytes(length), length);
+    }
+
     /** Begins a field whose {@code length} bytes the caller writes next. */
     public void writeLength(int fieldNumber, int length) {
         writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);

@@ -116,7 +116,7 @@ public final class CommittedState {
         Receipt receipt = requireNonNull(Receipt.parse(handOut.getReceipt()));
         CommittedShard shard = shards.get(receipt.shard());
         // A task that is redriven twice within one commit had an ID between two committed ones, which no row shows.
-        CommittedTask redriven = shard.tasksByRow.get(receipt.taskRow());
+        CommittedTask redriven = shard.tasksByRow.get(receipt.taskRow().toRowKey(RowKeys.TASK));
         if (redriven != null
                 && redriven.getFirstTaskId() < handOut.getTaskId()
                 && handOut.getTaskId() < redriven.record.getTaskId()) {

@@ -4,6 +4,7 @@ import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.KeyRecord;
@@ -140,8 +141,9 @@ final class ConsistentRows implements Invariant {
     private static void checkRecordCopy(CommittedTask task, TaskPointer pointer) {
         if (pointer.getRecord().isEmpty()) return;
         TaskRecord copy = task.record.getIsSuccessor()
-                ? RecordCopies.restoreSuccessorRecord(pointer, task.record.getOrderingKey(), task.record.getKeyRow())
-                : RecordCopies.restoreReadyRecord(pointer);
+                ? RecordCopies.restoreSuccessorRecord(
+                        IndexEntry.fromPointer(pointer), task.record.getOrderingKey(), task.record.getKeyRow())
+                : RecordCopies.restoreReadyRecord(IndexEntry.fromPointer(pointer));
         checkInvariant(copy.equals(task.record), "an index has an outdated record of %s: %s", task, copy);
     }
 

@@ -32,7 +32,7 @@ final class BucketRow extends Row {
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
         byte[] value = bucket.encode().toByteArray();
-        mutations.put(key.toByteArray(), value, bucket.getIdleNanos() / MILLISECOND + 1);
+        mutations.put(getKey().toByteArray(), value, bucket.getIdleNanos() / MILLISECOND + 1);
         encodedBytes = value.length;
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.RowKeys;
@@ -15,7 +16,6 @@ import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
 import io.fenceq.core.proto.RateLimitRecord;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
@@ -33,7 +33,6 @@ import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads or changes the catalog. The answer is the queue's resulting descriptor, or none if there is no such queue. */
@@ -46,8 +45,8 @@ public final class CatalogOperation extends RequestOperation {
     private @Nullable NamePage<QueueDescriptor> page;
     private boolean isLazyCreation;
 
-    public CatalogOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    public CatalogOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override

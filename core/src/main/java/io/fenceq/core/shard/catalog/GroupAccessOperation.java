@@ -2,6 +2,7 @@ package io.fenceq.core.shard.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.format.RowKeys;
@@ -9,7 +10,6 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.GroupScope;
@@ -20,7 +20,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +33,8 @@ public final class GroupAccessOperation extends RequestOperation {
     private String pageToken = "";
     private long matchCount;
 
-    public GroupAccessOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    public GroupAccessOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override

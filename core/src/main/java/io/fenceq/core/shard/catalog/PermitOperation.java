@@ -1,21 +1,20 @@
 package io.fenceq.core.shard.catalog;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.LimitReference;
 import io.fenceq.core.proto.PermitResponse;
 import io.fenceq.core.proto.RateLimitRecord;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.VersionedRate;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.protocol.v1.ErrorCode;
-import java.util.function.Consumer;
 
 /** Grants permits of a rate limit. The grant is committed first, so that no later owner grants the same tokens. */
 public final class PermitOperation extends RequestOperation {
-    public PermitOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    public PermitOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override

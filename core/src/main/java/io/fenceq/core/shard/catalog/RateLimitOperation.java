@@ -2,11 +2,10 @@ package io.fenceq.core.shard.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.RateLimitRecord;
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.Operation;
@@ -23,7 +22,6 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.SetRateLimitRequest;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads or changes the catalog's shared rate limits. */
@@ -33,8 +31,8 @@ public final class RateLimitOperation extends RequestOperation {
 
     private @Nullable NamePage<RateLimitRecord> page;
 
-    public RateLimitOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    public RateLimitOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     static MessageRow<RateLimitRecord> requireRateLimit(Operation operation, String name) {

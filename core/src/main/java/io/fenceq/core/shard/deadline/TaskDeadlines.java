@@ -3,8 +3,8 @@ package io.fenceq.core.shard.deadline;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
 import io.fenceq.core.shard.partition.LeaseBudget;
@@ -49,7 +49,7 @@ public final class TaskDeadlines {
         delayedTasks = new PagedIndex(
                 storage,
                 storage.resources.timerBudget,
-                pointer -> RowKeys.forPair(RowKeys.TIMER, pointer.getDueMillis(), pointer.getTaskId()),
+                pointer -> RowKeys.forPair(RowKeys.TIMER, pointer.dueMillis(), pointer.taskId()),
                 0,
                 false);
     }
@@ -138,23 +138,23 @@ public final class TaskDeadlines {
             if (task.getState() == TaskState.LEASED) removeLease(task);
         }
         for (; remainingCount > 0 && !isBlocked(); remainingCount--) {
-            TaskPointer first = delayedTasks.peekFirst();
-            if (first == null || first.getDueMillis() > nowMillis) break;
+            IndexEntry first = delayedTasks.peekFirst();
+            if (first == null || first.dueMillis() > nowMillis) break;
             delayedTasks.takeFirst();
             startExpiration(first, TaskRow.estimateBytes(first));
         }
         if (delayedTasks.needsPage()) delayedTasks.loadPage(() -> deadlineTimer.scheduleWithin(0));
         if (pendingExpirationCount == MAX_PENDING_EXPIRATIONS || isBlocked()) return;
         if (!leases.isEmpty()) wakeBy(leases.getFirst().record.deadlineMillis);
-        TaskPointer next = delayedTasks.peekFirst();
-        if (next != null) wakeBy(next.getDueMillis());
+        IndexEntry next = delayedTasks.peekFirst();
+        if (next != null) wakeBy(next.dueMillis());
     }
 
     private boolean isBlocked() {
         return blockingExpiration != null;
     }
 
-    private void startExpiration(TaskPointer pointer, int rowBytes) {
+    private void startExpiration(IndexEntry pointer, int rowBytes) {
         var expiration = new Expiration(pointer, rowBytes);
         operations.execute(expiration);
         if (expiration.isWaitingForMemory()) blockingExpiration = expiration;
@@ -162,11 +162,11 @@ public final class TaskDeadlines {
 
     /** Ends a task's lease or delay, unless the task has changed meanwhile. */
     private final class Expiration extends Operation {
-        private final TaskPointer pointer;
+        private final IndexEntry pointer;
         /** The memory to reserve for the task's row. It is 0 for a leased task, whose row is in memory. */
         private final int rowBytes;
 
-        Expiration(TaskPointer pointer, int rowBytes) {
+        Expiration(IndexEntry pointer, int rowBytes) {
             super(operations);
             this.pointer = pointer;
             this.rowBytes = rowBytes;

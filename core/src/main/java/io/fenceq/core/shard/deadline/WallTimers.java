@@ -3,8 +3,8 @@ package io.fenceq.core.shard.deadline;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
 import io.fenceq.core.shard.row.TaskRow;
@@ -49,7 +49,7 @@ final class WallTimers {
         return new PagedIndex(
                 storage,
                 storage.resources.timerBudget,
-                pointer -> RowKeys.forPair(RowKeys.WALL_TIMER, pointer.getDueMillis(), pointer.getTaskId()),
+                pointer -> RowKeys.forPair(RowKeys.WALL_TIMER, pointer.dueMillis(), pointer.taskId()),
                 0,
                 false);
     }
@@ -94,10 +94,10 @@ final class WallTimers {
                 return;
             }
         }
-        List<TaskPointer> duePointers = new ArrayList<>();
-        for (TaskPointer first; duePointers.size() < MAX_BATCH_TASKS && (first = index.peekFirst()) != null; ) {
-            if (first.getDueMillis() > storage.context.getWallMillis()) {
-                scheduleCheck(first.getDueMillis());
+        List<IndexEntry> duePointers = new ArrayList<>();
+        for (IndexEntry first; duePointers.size() < MAX_BATCH_TASKS && (first = index.peekFirst()) != null; ) {
+            if (first.dueMillis() > storage.context.getWallMillis()) {
+                scheduleCheck(first.dueMillis());
                 break;
             }
             duePointers.add(first);
@@ -127,9 +127,9 @@ final class WallTimers {
 
     /** One runs at a time, so scheduled tasks join their keys in the order of the index, whichever read ends first. */
     private final class DueBatch extends Operation {
-        private final List<TaskPointer> pointers;
+        private final List<IndexEntry> pointers;
 
-        DueBatch(List<TaskPointer> pointers) {
+        DueBatch(List<IndexEntry> pointers) {
             super(operations);
             this.pointers = pointers;
         }
@@ -145,7 +145,7 @@ final class WallTimers {
             for (int i = 0; i < tasks.size(); i++) {
                 TaskRow task = tasks.get(i);
                 if (!task.hasWallTimer()
-                        || task.getWallDueMillis() != pointers.get(i).getDueMillis()) continue;
+                        || task.getWallDueMillis() != pointers.get(i).dueMillis()) continue;
                 long groupId = handler.getGroupId(task);
                 if (!task.isScheduled()) handler.endDelay(this, task);
                 else if (replayGroupIds.contains(groupId)) deferredGroupIds.add(groupId);

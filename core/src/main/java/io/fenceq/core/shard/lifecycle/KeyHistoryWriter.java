@@ -1,12 +1,13 @@
 package io.fenceq.core.shard.lifecycle;
 
+import com.google.protobuf.CodedOutputStream;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.proto.HistoryRecord;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
-import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ public final class KeyHistoryWriter {
     private static final int EXPECTED_ROW_BYTES = 64;
 
     @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
-    private record PendingRow(byte[] key, HistoryRecord record, long expiresAtMillis) {}
+    private record PendingRow(byte[] key, byte[] value, long expiresAtMillis) {}
 
     private final ShardStorage storage;
     private List<PendingRow> pendingRows = new ArrayList<>();
@@ -44,29 +45,24 @@ public final class KeyHistoryWriter {
 
     void encodeChanges(Mutations.Builder mutations) {
         if (pendingRows.isEmpty()) return;
-        for (PendingRow row : pendingRows) {
-            storage.resources.rowEncoder.putRow(mutations, row.key, row.record::writeTo, row.expiresAtMillis);
-        }
-        pendingRows = new ArrayList<>();
+        for (PendingRow row : pendingRows) mutations.put(row.key, row.value, row.expiresAtMillis);
+        pendingRows = new ArrayList<>(pendingRows.size());
     }
 
     private void putEntry(TaskRow task, long expiresAtMillis) {
-        if (!task.hasOrderingKey()) return;
         MutableTaskRecord record = task.record;
-        TaskEvent event = record.history.get(record.history.size() - 1);
-        pendingRows.add(new PendingRow(
-                record.taskId == 0
-                        ? HistoryRows.createKey(
-                                record.keyRow, event.getTime(), record.bodyId, TaskState.SCHEDULED_VALUE)
-                        : HistoryRows.createKey(
-                                record.keyRow, event.getTime(), record.taskId, record.state.getNumber()),
-                HistoryRecord.newBuilder()
-                        .setQueueId(record.getOriginQueueId())
-                        .setTaskKey(record.taskKey)
-                        .setAttempt(event.getAttempt())
-                        .setAgeMillis(event.getTime() - record.enqueuedAt)
-                        .build(),
-                expiresAtMillis));
-        storage.tenure.requestCommit(EXPECTED_ROW_BYTES + record.taskKey.length());
+        if (record.keyRow == null) return;
+        long time = record.history.getLastTime();
+        byte[] key = record.taskId == 0
+                ? HistoryRows.createKey(record.keyRow, time, record.bodyId, TaskState.SCHEDULED_VALUE)
+                : HistoryRows.createKey(record.keyRow, time, record.taskId, record.state.getNumber());
+        FieldWriter value = storage.resources.rowEncoder.beginValue();
+        value.writeVarint(HistoryRecord.QUEUE_ID_FIELD_NUMBER, record.getOriginQueueId());
+        value.writeBytes(HistoryRecord.TASK_KEY_FIELD_NUMBER, record.taskKey);
+        value.writeVarint(HistoryRecord.ATTEMPT_FIELD_NUMBER, record.history.getLastAttempt());
+        value.writeVarint(
+                HistoryRecord.AGE_MILLIS_FIELD_NUMBER, CodedOutputStream.encodeZigZag64(time - record.enqueuedAt));
+        pendingRows.add(new PendingRow(key, value.toByteArray(), expiresAtMillis));
+        storage.tenure.requestCommit(EXPECTED_ROW_BYTES + record.taskKey.length);
     }
 }

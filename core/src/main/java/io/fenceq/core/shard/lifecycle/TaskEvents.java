@@ -3,11 +3,10 @@ package io.fenceq.core.shard.lifecycle;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.TaskEvent;
-import java.util.List;
 
 /** Appends to the bounded list of events in a task's record. */
 final class TaskEvents {
-    private static final int MAX_HISTORY_EVENTS = 16;
+
     private static final int MAX_DETAIL_CODE_POINTS = 512;
 
     private final Context context;
@@ -21,9 +20,7 @@ final class TaskEvents {
     }
 
     void addEvent(TaskRow task, TaskEvent.Builder event) {
-        List<TaskEvent> history = task.record.history;
-        if (history.size() == MAX_HISTORY_EVENTS) history.remove(0);
-        history.add(event.setTime(context.getWallMillis())
+        task.record.history.addEvent(event.setTime(context.getWallMillis())
                 .setAttempt(task.record.attempt)
                 .build());
     }

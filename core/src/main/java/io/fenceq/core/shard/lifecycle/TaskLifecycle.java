@@ -3,9 +3,11 @@ package io.fenceq.core.shard.lifecycle;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
+import io.fenceq.core.call.NewTask;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
@@ -13,7 +15,6 @@ import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.TaskBody;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord.Outcome;
 import io.fenceq.core.shard.deadline.DeadlineHandler;
 import io.fenceq.core.shard.deadline.TaskDeadlines;
@@ -85,36 +86,34 @@ public final class TaskLifecycle implements DeadlineHandler {
         history.encodeChanges(mutations);
     }
 
-    /** Creates a task in a row that is absent or expired. The caller has required {@code keyRow}, unless it is empty. */
+    /** Creates a task in a row that is absent or expired. The caller has required {@code keyRow}, unless it is null. */
     public void createTask(
             TaskRow task,
             QueuePartition partition,
-            EnqueueTaskRequest request,
+            NewTask newTask,
             long contentDigest,
-            ByteString keyRow,
-            int callId,
+            @Nullable RowDigest keyRow,
             int callIdPrefix) {
-        TaskBody.Builder body = TaskBody.newBuilder().setPayload(request.getPayload());
-        if (request.getHeadersCount() > 0) body.putAllHeaders(request.getHeadersMap());
-        task.body = body.build();
+        EnqueueTaskRequest options = newTask.options;
+        task.body = newTask.body;
         if (task.getState() != TaskState.TASK_STATE_UNSPECIFIED) task.record = new MutableTaskRecord();
         MutableTaskRecord record = task.record;
         record.queueId = partition.getQueueId();
-        record.taskKey = request.getTaskKey();
-        record.orderingKey = request.getOrderingKey();
+        record.taskKey = newTask.taskKey;
+        record.orderingKey = newTask.orderingKey;
         record.keyRow = keyRow;
         record.contentDigest = contentDigest;
-        record.enqueueCallId = callId;
+        record.enqueueCallId = newTask.callId;
         record.enqueueCallIdPrefix = callIdPrefix;
-        record.bodyBytes = task.body.getSerializedSize();
+        record.bodyBytes = task.body.length;
         record.enqueuedAt = storage.context.getWallMillis();
-        record.runAt = request.getRunAt();
-        if (request.getUseSharedDelay()) record.sharedDelayStartMillis = storage.tenure.getShardTimeMillis() + 1;
-        if (request.hasScheduleAt()) {
+        record.runAt = options.getRunAt();
+        if (options.getUseSharedDelay()) record.sharedDelayStartMillis = storage.tenure.getShardTimeMillis() + 1;
+        if (options.hasScheduleAt()) {
             detachBody(task);
-            setState(task, TaskState.SCHEDULED, request.getScheduleAt());
+            setState(task, TaskState.SCHEDULED, options.getScheduleAt());
         } else {
-            appendTask(task, toDeadline(request.getDelayMillis()));
+            appendTask(task, toDeadline(options.getDelayMillis()));
         }
         storage.context.metrics.increment(Counter.ENQUEUED_TASKS);
     }
@@ -136,8 +135,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.isUnconfirmed = pull.getRequiresConfirmation() || mayHaveRedrivePolicy;
         if (task.record.isUnconfirmed) task.record.unconfirmedAttemptCount++;
         task.record.leaseMillis = leaseMillis;
-        events.addEvent(
-                task, TaskEvent.newBuilder().setType(TaskEvent.Type.LEASED).setActor(pull.getWorkerId()));
+        task.record.history.addLease(storage.context.getWallMillis(), task.record.attempt, pull.getWorkerIdBytes());
         task.record.extensionIds = List.of();
         extendLease(task, leaseMillis);
         storage.context.metrics.increment(Counter.LEASED_TASKS);
@@ -195,7 +193,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     public void completeAttempt(Operation operation, TaskRow task) {
         if (!requireKeyRelease(operation, task)) return;
         task.record.outcome = Outcome.COMPLETED;
-        events.addEvent(task, TaskEvent.Type.COMPLETED, "");
+        task.record.history.addCompletion(storage.context.getWallMillis(), task.record.attempt);
         finishTask(task, TaskState.COMPLETED);
         storage.tenure.recordCompletion();
         storage.context.metrics.increment(Counter.COMPLETED_TASKS);
@@ -224,8 +222,9 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.body = TaskBody.newBuilder()
                 .setPayload(step.getPayload())
                 .putAllHeaders(step.getHeadersMap())
-                .build();
-        record.bodyBytes = task.body.getSerializedSize();
+                .build()
+                .toByteArray();
+        record.bodyBytes = task.body.length;
         detachBody(task);
         makeRunnable(task, toRetryDeadline(task, step.getDelayMillis()));
         storage.tenure.recordCompletion();
@@ -364,9 +363,9 @@ public final class TaskLifecycle implements DeadlineHandler {
     }
 
     public void setKeyPaused(Operation operation, KeyRow key, boolean isPaused) {
-        TaskRow current = key.hasCurrentTask() ? operation.requireTask(key.record.getCurrentTaskRow()) : null;
+        TaskRow current = key.hasCurrentTask() ? operation.requireTask(key.getCurrentTask()) : null;
         if (operation.isWaiting()) return;
-        key.record.setIsPaused(isPaused);
+        key.isPaused = isPaused;
         key.markChanged();
         if (current != null && current.getState() == (isPaused ? TaskState.READY : TaskState.WAITING)) {
             makeRunnable(current, current.record.deadlineMillis);
@@ -377,8 +376,8 @@ public final class TaskLifecycle implements DeadlineHandler {
     public boolean requireKeyRelease(Operation operation, TaskRow task) {
         if (!requireKey(operation, task)) return false;
         KeyRow key = findKey(task);
-        if (key == null || !isCurrent(key, task) || key.record.getSuccessorCount() == 0) return true;
-        TaskPointer successor = key.getSuccessors().peekFirst();
+        if (key == null || !isCurrent(key, task) || key.successorCount == 0) return true;
+        IndexEntry successor = key.getSuccessors().peekFirst();
         if (successor == null) {
             checkState(!key.getSuccessors().isComplete(), "missing successors of taskId=%s", task.record.taskId);
             key.loadSuccessors(operation);
@@ -393,10 +392,10 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (!requireKeyRelease(operation, task)) return;
         KeyRow key = requireNonNull(findKey(task));
         long readyCount = partitions.getPartition(task).countTasks(TaskState.READY);
-        if (key.record.getSuccessorCount() == 0 || readyCount > storage.context.options.maxPageRows()) return;
-        TaskPointer successor = requireNonNull(key.getSuccessors().peekFirst());
-        if (successor.getBodyBytes() > MAX_PREFETCHED_BODY_BYTES) return;
-        storage.rows.getLoadedRow(successor.getTaskRow(), TaskRow.class).loadBody(operation);
+        if (key.successorCount == 0 || readyCount > storage.context.options.maxPageRows()) return;
+        IndexEntry successor = requireNonNull(key.getSuccessors().peekFirst());
+        if (successor.bodyBytes() > MAX_PREFETCHED_BODY_BYTES) return;
+        getLoadedTask(successor).loadBody(operation);
     }
 
     /** Returns the shard time until which a task key that is finished now is remembered. */
@@ -406,7 +405,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     }
 
     private boolean requireKey(Operation operation, TaskRow task) {
-        if (task.hasOrderingKey()) operation.requireKey(task.record.keyRow);
+        if (task.hasOrderingKey()) operation.requireKeyOf(task);
         return !operation.isWaiting();
     }
 
@@ -464,7 +463,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         long deadlineMillis = partitions.getPartition(task).sharedDelay.getDueMillis(task, dueMillis);
         long nowMillis = storage.tenure.getShardTimeMillis();
         if (task.hasLostStep()) setState(task, TaskState.BLOCKED, 0);
-        else if (key != null && key.record.getIsPaused()) setState(task, TaskState.WAITING, dueMillis);
+        else if (key != null && key.isPaused) setState(task, TaskState.WAITING, dueMillis);
         else if (deadlineMillis > nowMillis) setState(task, TaskState.DELAYED, deadlineMillis);
         else if (awaitsRunAt) setState(task, TaskState.DELAYED, 0);
         else setState(task, TaskState.READY, nowMillis);
@@ -516,13 +515,12 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (key == null) return;
         if (task.record.isSuccessor) {
             key.removeSuccessor(task);
-        } else if (isCurrent(key, task) && key.record.getSuccessorCount() == 0) {
-            key.record.clearCurrentTaskRow().clearCurrentTaskId();
+        } else if (isCurrent(key, task) && key.successorCount == 0) {
+            key.currentTask = null;
+            key.currentTaskId = 0;
             key.markChanged();
         } else if (isCurrent(key, task)) {
-            ByteString successorRow =
-                    requireNonNull(key.getSuccessors().peekFirst()).getTaskRow();
-            TaskRow successor = storage.rows.getLoadedRow(successorRow, TaskRow.class);
+            TaskRow successor = getLoadedTask(requireNonNull(key.getSuccessors().peekFirst()));
             key.removeSuccessor(successor);
             setCurrent(key, successor);
             successor.isInIndexWindow = true;
@@ -567,19 +565,25 @@ public final class TaskLifecycle implements DeadlineHandler {
     }
 
     private static void setCurrent(KeyRow key, TaskRow task) {
-        key.record.setCurrentTaskRow(task.key).setCurrentTaskId(task.record.taskId);
+        key.currentTask = task.digest;
+        key.currentTaskId = task.record.taskId;
         key.markChanged();
     }
 
     private static boolean isCurrent(KeyRow key, TaskRow task) {
-        return key.record.getCurrentTaskId() == task.record.taskId;
+        return key.currentTaskId == task.record.taskId;
     }
 
     /** Returns null if the task has no ordering key, or has not joined its order. */
     private @Nullable KeyRow findKey(TaskRow task) {
-        return task.hasOrderingKey() && task.record.taskId != 0
-                ? storage.rows.getLoadedRow(task.record.keyRow, KeyRow.class)
+        RowDigest keyRow = task.record.keyRow;
+        return keyRow != null && task.record.taskId != 0
+                ? (KeyRow) storage.rows.getLoadedRow(RowKeys.KEY, keyRow)
                 : null;
+    }
+
+    private TaskRow getLoadedTask(IndexEntry entry) {
+        return (TaskRow) storage.rows.getLoadedRow(RowKeys.TASK, entry.taskRow());
     }
 
     private QueueSettings getSettings(TaskRow task) {

@@ -13,7 +13,7 @@ final class TaskRetryPolicy {
 
     /** An attempt stays open after its lease has expired, so it can still be failed, or be extended and expire again. */
     static boolean isFailureCounted(TaskRow task) {
-        return task.record.history.get(task.record.history.size() - 1).getType() == TaskEvent.Type.EXPIRED;
+        return task.record.history.getLast().getType() == TaskEvent.Type.EXPIRED;
     }
 
     static boolean isLastAttempt(TaskRow task, QueueSettings settings) {

@@ -1,7 +1,6 @@
 package io.fenceq.core.shard.operation;
 
-import io.fenceq.core.format.RowValues;
-import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.store.ReadResult;
 
@@ -32,10 +31,10 @@ public final class IndexPages {
     public static String getNextPageToken(ReadResult.Rows page) {
         if (!page.hasMore()) return "";
         return Long.toString(
-                parsePointer(page.rows().get(page.rows().size() - 1)).getTaskId());
+                parsePointer(page.rows().get(page.rows().size() - 1)).taskId());
     }
 
-    public static TaskPointer parsePointer(ReadResult.Row row) {
-        return RowValues.parseValue(TaskPointer.parser(), row.value());
+    public static IndexEntry parsePointer(ReadResult.Row row) {
+        return IndexEntry.parseEntry(row.value());
     }
 }

@@ -1,15 +1,18 @@
 package io.fenceq.core.shard.operation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.fenceq.core.common.Paging;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.QueueDescriptor;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.ChangeRow;
@@ -123,11 +126,20 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     }
 
     public final TaskRow requireTask(ByteString key) {
-        return requirePartitionsOf(requireRow(key, TaskRow::new));
+        return requireTask(RowDigest.fromRowKey(key));
     }
 
-    public final TaskRow requireTask(TaskPointer pointer) {
-        return requirePartitionsOf(requireRow(pointer.getTaskRow(), pointer.getRecordKibibytes(), TaskRow::new));
+    public final TaskRow requireTask(RowDigest digest) {
+        return requireTask(digest, 0);
+    }
+
+    public final TaskRow requireTask(IndexEntry pointer) {
+        return requireTask(pointer.taskRow(), pointer.recordKibibytes());
+    }
+
+    private TaskRow requireTask(RowDigest digest, int expectedKibibytes) {
+        return requirePartitionsOf(
+                holdRow(scheduler.storage.rows.acquireRow(RowKeys.TASK, digest, expectedKibibytes, TaskRow::new)));
     }
 
     /** The partitions of an unfinished or dead-lettered task are in memory unless they were evicted. */
@@ -140,20 +152,20 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     }
 
     /** Requires a task of the ready index, from a pointer that is current or whose row is in memory. */
-    public final TaskRow requireReadyTask(TaskPointer pointer) {
+    public final TaskRow requireReadyTask(IndexEntry pointer) {
         if (TaskRow.canRestore(scheduler.storage, pointer))
-            TaskRow.restoreRow(scheduler.storage, pointer.getTaskRow(), RecordCopies.restoreReadyRecord(pointer));
+            TaskRow.restoreRow(scheduler.storage, pointer.taskRow(), RecordCopies.restoreReadyRecord(pointer));
         return requireTask(pointer);
     }
 
     /** Requires a task of the successor index of {@code predecessor}'s ordering key. */
-    public final void requireSuccessor(TaskPointer pointer, TaskRow predecessor) {
+    public final void requireSuccessor(IndexEntry pointer, TaskRow predecessor) {
         if (TaskRow.canRestore(scheduler.storage, pointer))
             TaskRow.restoreRow(
                     scheduler.storage,
-                    pointer.getTaskRow(),
+                    pointer.taskRow(),
                     RecordCopies.restoreSuccessorRecord(
-                            pointer, predecessor.record.orderingKey, predecessor.record.keyRow));
+                            pointer, predecessor.record.getOrderingKey(), predecessor.record.getKeyRow()));
         requireTask(pointer);
     }
 
@@ -163,13 +175,23 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     }
 
     public final KeyRow requireKey(ByteString key) {
-        return requireRow(key, KeyRow::new);
+        return requireKey(RowDigest.fromRowKey(key));
+    }
+
+    public final KeyRow requireKey(RowDigest digest) {
+        return holdRow(scheduler.storage.rows.acquireRow(RowKeys.KEY, digest, 0, KeyRow::new));
+    }
+
+    /** {@code task} is loaded, and has an ordering key. */
+    @CanIgnoreReturnValue
+    public final KeyRow requireKeyOf(TaskRow task) {
+        return requireKey(requireNonNull(task.record.keyRow));
     }
 
     /** Requires the ordering keys of {@code tasks}, which are loaded. Returns whether all are in memory. */
     public final boolean requireKeys(List<TaskRow> tasks) {
         for (TaskRow task : tasks) {
-            if (task.hasOrderingKey()) requireKey(task.record.keyRow);
+            if (task.hasOrderingKey()) requireKeyOf(task);
         }
         return !isWaiting();
     }
@@ -255,12 +277,7 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     }
 
     public final <R extends Row> R requireRow(ByteString key, BiFunction<ShardStorage, ByteString, R> factory) {
-        return requireRow(key, 0, factory);
-    }
-
-    private <R extends Row> R requireRow(
-            ByteString key, int expectedKibibytes, BiFunction<ShardStorage, ByteString, R> factory) {
-        return holdRow(scheduler.storage.rows.acquireRow(key, expectedKibibytes, factory));
+        return holdRow(scheduler.storage.rows.acquireRow(key, factory));
     }
 
     /** The partition may not exist. */

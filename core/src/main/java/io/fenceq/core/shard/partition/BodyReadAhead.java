@@ -1,9 +1,9 @@
 package io.fenceq.core.shard.partition;
 
 import com.google.common.collect.Iterables;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ShardStorage;
@@ -41,18 +41,18 @@ final class BodyReadAhead {
     }
 
     /** Call before leasing {@code first}, which was just taken from {@code index}. */
-    void readAhead(TaskPointer first, PagedIndex index) {
+    void readAhead(IndexEntry first, PagedIndex index) {
         if (!TaskRow.canRestore(storage, first)) return;
-        if (first.getTaskId() <= lastScannedTaskId) scanTaskCount = 0;
+        if (first.taskId() <= lastScannedTaskId) scanTaskCount = 0;
         // Small pages lower the thresholds, so that small backlogs take the same paths as large ones.
         int pageRows = storage.context.options.maxPageRows();
         if (++scanTaskCount < Math.min(POINT_READS_BEFORE_SCAN, pageRows / 4)) return;
 
-        List<TaskPointer> pointers = new ArrayList<>();
+        List<IndexEntry> pointers = new ArrayList<>();
         long byteCount = 0;
-        for (TaskPointer pointer : Iterables.concat(List.of(first), index.peekFirst(scanTaskCount))) {
-            byteCount += pointer.getBodyBytes();
-            if (byteCount > MAX_BYTES_PER_SCAN || pointer.getTaskId() - first.getTaskId() > MAX_TASK_ID_SPAN) break;
+        for (IndexEntry pointer : Iterables.concat(List.of(first), index.peekFirst(scanTaskCount))) {
+            byteCount += pointer.bodyBytes();
+            if (byteCount > MAX_BYTES_PER_SCAN || pointer.taskId() - first.taskId() > MAX_TASK_ID_SPAN) break;
             if (TaskRow.canRestore(storage, pointer)) pointers.add(pointer);
         }
         if (pointers.size() < Math.min(MIN_TASKS_PER_SCAN, pageRows / 4 + 1)) return;
@@ -60,16 +60,16 @@ final class BodyReadAhead {
         scanBodies(pointers);
     }
 
-    private void scanBodies(List<TaskPointer> pointers) {
+    private void scanBodies(List<IndexEntry> pointers) {
         Map<Long, TaskRow> tasksById = new LinkedHashMap<>();
-        for (TaskPointer pointer : pointers) {
-            TaskRow task = TaskRow.restoreRow(storage, pointer.getTaskRow(), RecordCopies.restoreReadyRecord(pointer));
+        for (IndexEntry pointer : pointers) {
+            TaskRow task = TaskRow.restoreRow(storage, pointer.taskRow(), RecordCopies.restoreReadyRecord(pointer));
             task.beginBodyRead();
-            tasksById.put(pointer.getTaskId(), task);
+            tasksById.put(pointer.taskId(), task);
         }
-        lastScannedTaskId = pointers.get(pointers.size() - 1).getTaskId();
+        lastScannedTaskId = pointers.get(pointers.size() - 1).taskId();
         storage.reader.scanRows(
-                RowKeys.forPair(RowKeys.BODY, queueId, pointers.get(0).getTaskId()),
+                RowKeys.forPair(RowKeys.BODY, queueId, pointers.get(0).taskId()),
                 RowKeys.forPair(RowKeys.BODY, queueId, lastScannedTaskId + 1),
                 MAX_ROWS_PER_TASK * pointers.size(),
                 page -> {

@@ -2,10 +2,10 @@ package io.fenceq.core.shard.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.PartitionRecord;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -119,7 +119,7 @@ final class EvictedBacklogReader {
                     page -> finish(
                             record,
                             page.rows().stream()
-                                    .map(row -> RowValues.parseValue(TaskPointer.parser(), row.value()))
+                                    .map(row -> IndexEntry.parseEntry(row.value()))
                                     .mapToLong(pointer -> ReadyTasks.toReadyTimeNanos(storage, pointer))
                                     .findFirst()
                                     .orElse(ReadyTasks.NO_READY_TASK)));

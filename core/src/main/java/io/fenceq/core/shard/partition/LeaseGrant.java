@@ -1,7 +1,7 @@
 package io.fenceq.core.shard.partition;
 
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
+import io.fenceq.protocol.wire.FieldWriter;
 
 /** The credits of one worker. Each call of {@link #onReserved} is followed by one hand-out or returned credit. */
 public interface LeaseGrant {
@@ -18,8 +18,10 @@ public interface LeaseGrant {
     /** {@code metadataBytes} bounds the size of the hand-out without its body. */
     void onReserved(int bodyBytes, int metadataBytes);
 
-    /** The lease is committed. */
-    void onHandOut(HandOut handOut, int bodyBytes);
+    /** Returns the writer of one length-delimited HandOut, whose lease is committed. {@link #onHandOut} follows. */
+    FieldWriter beginHandOut();
+
+    void onHandOut(int bodyBytes);
 
     /** There is no hand-out. If {@code isInDoubt}, a lease may have been committed all the same. */
     void onCreditReturned(int bodyBytes, boolean isInDoubt);

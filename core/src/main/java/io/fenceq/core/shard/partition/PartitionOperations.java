@@ -1,6 +1,6 @@
 package io.fenceq.core.shard.partition;
 
-import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ public interface PartitionOperations {
     boolean isShardOpen();
 
     /** Starts to lease the task of {@code pointer}, which was taken from the ready index. */
-    PendingLease startLease(QueuePartition partition, TaskPointer pointer, LeaseGrant grant, @Nullable Permit permit);
+    PendingLease startLease(QueuePartition partition, IndexEntry pointer, LeaseGrant grant, @Nullable Permit permit);
 
     /** Reads the partition of {@code queueId}, and then runs {@code onLoaded} unless the shard has closed. */
     void startLoad(long queueId, Runnable onLoaded);

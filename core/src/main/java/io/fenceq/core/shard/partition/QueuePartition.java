@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.admission.PrepaidHandOuts;
@@ -50,6 +51,7 @@ public final class QueuePartition extends Row {
     long additionNumber;
 
     private QueueDescriptor descriptor;
+    private byte @Nullable [] encodedQueueName;
     private long storedVersion;
     /** The descriptor differs from the stored one of the same version. */
     private boolean isDescriptorDirty;
@@ -74,6 +76,12 @@ public final class QueuePartition extends Row {
 
     public String getQueueName() {
         return descriptor.getName();
+    }
+
+    /** Returns {@link #getQueueName} of a partition that exists, in UTF-8. */
+    public byte[] getEncodedQueueName() {
+        if (encodedQueueName == null) encodedQueueName = getQueueName().getBytes(UTF_8);
+        return encodedQueueName;
     }
 
     public boolean isDeleted() {
@@ -302,7 +310,7 @@ public final class QueuePartition extends Row {
         readyTasks.encode(record);
         if (recentFailures != null) recentFailures.encode(record, storage.tenure, storage.context.getNanos());
         if (longBackoffs != LongBackoffs.EMPTY) longBackoffs.encode(record, storage.tenure, storage.context.getNanos());
-        storage.resources.rowEncoder.putRow(mutations, recordKey, record.build()::writeTo);
+        storage.resources.rowEncoder.putRow(mutations, recordKey, record.build());
     }
 
     @Override

@@ -2,10 +2,10 @@ package io.fenceq.core.shard.partition;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionRecord;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.ratelimit.PartitionLimiter;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
@@ -76,7 +76,7 @@ public final class ReadyTasks {
                     .tryAcquirePermit(Math.min(countTasks(), grant.getPull().getCredits()));
             if (permit == null) return false;
         }
-        TaskPointer pointer = index.takeFirst();
+        IndexEntry pointer = index.takeFirst();
         if (index.needsPage()) index.loadPage(this::notifyListener);
         if (pointer == null) return false;
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
@@ -84,8 +84,8 @@ public final class ReadyTasks {
             if (bodyReadAhead == null) bodyReadAhead = new BodyReadAhead(partitions.storage, partition.getQueueId());
             bodyReadAhead.readAhead(pointer, index);
         }
-        partition.prepaidHandOuts.recordHandOut(pointer.getBodyBytes());
-        grant.onReserved(pointer.getBodyBytes(), (1 + pointer.getRecordKibibytes()) << 10);
+        partition.prepaidHandOuts.recordHandOut(pointer.bodyBytes());
+        grant.onReserved(pointer.bodyBytes(), (1 + pointer.recordKibibytes()) << 10);
         PendingLease lease = partitions.operations.startLease(partition, pointer, grant, permit);
         if (!lease.isEnded()) {
             if (waitingLeases == null)
@@ -109,15 +109,10 @@ public final class ReadyTasks {
         return index.isComplete() ? 0 : -1;
     }
 
-    /** Returns how long a task has been ready. */
-    public long getReadyNanos(TaskPointer pointer) {
-        return Math.max(0, partitions.storage.context.getNanos() - toReadyTimeNanos(partitions.storage, pointer));
-    }
-
     /** Returns when the next task to be handed out became ready, {@link #NO_READY_TASK} or {@link #UNKNOWN_READY_TIME}. */
     long getFirstReadyNanos() {
         if (countTasks() == 0) return NO_READY_TASK;
-        TaskPointer first = pagedIndex == null ? null : pagedIndex.peekFirst();
+        IndexEntry first = pagedIndex == null ? null : pagedIndex.peekFirst();
         return first == null ? cachedFirstReadyNanos : toReadyTimeNanos(partitions.storage, first);
     }
 
@@ -126,8 +121,8 @@ public final class ReadyTasks {
     }
 
     /** The time at which a task became ready is stored in whole milliseconds, so this takes the middle. */
-    static long toReadyTimeNanos(ShardStorage storage, TaskPointer pointer) {
-        return storage.tenure.toBrokerNanos(pointer.getReadyMillis()) + MILLISECOND / 2;
+    public static long toReadyTimeNanos(ShardStorage storage, IndexEntry pointer) {
+        return storage.tenure.toBrokerNanos(pointer.readyMillis()) + MILLISECOND / 2;
     }
 
     static long computeAgeMillis(long readyTimeNanos, long nowNanos) {
@@ -135,13 +130,13 @@ public final class ReadyTasks {
     }
 
     /** Returns whether the task is near the front. */
-    public boolean addTask(TaskPointer pointer) {
+    public boolean addTask(IndexEntry pointer) {
         boolean isInWindow = getIndex().add(pointer);
         notifyListener();
         return isInWindow;
     }
 
-    public void removeTask(TaskPointer pointer) {
+    public void removeTask(IndexEntry pointer) {
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         getIndex().remove(pointer);
     }
@@ -214,7 +209,7 @@ public final class ReadyTasks {
             pagedIndex = new PagedIndex(
                     partitions.storage,
                     partitions.storage.resources.readyBudget,
-                    pointer -> RowKeys.forPair(table, partition.getQueueId(), pointer.getTaskId()),
+                    pointer -> RowKeys.forPair(table, partition.getQueueId(), pointer.taskId()),
                     minTaskId,
                     countTasks() == 0);
         }

@@ -140,14 +140,14 @@ public final class ResidentPartitions {
     public void encodeChanges(Mutations.Builder mutations) {
         if (areTotalsChanged) {
             if (isRebuilding) mutations.delete(RowKeys.forPartitionTotals());
-            else storage.resources.rowEncoder.putRow(mutations, RowKeys.forPartitionTotals(), storedTotals::writeTo);
+            else storage.resources.rowEncoder.putRow(mutations, RowKeys.forPartitionTotals(), storedTotals);
             areTotalsChanged = false;
         }
         if (changedRowsByQueueId.isEmpty()) return;
         changedRowsByQueueId.forEach((queueId, value) -> {
             byte[] key = RowKeys.forResidentPartition(queueId);
             if (value.isEmpty()) mutations.delete(key);
-            else storage.resources.rowEncoder.putRow(mutations, key, value.get()::writeTo);
+            else storage.resources.rowEncoder.putRow(mutations, key, value.get());
         });
         changedRowsByQueueId.clear();
     }

@@ -1,18 +1,17 @@
 package io.fenceq.core.shard.request;
 
-import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskCounts;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Reports the task counts of several queues' partitions, which may be idle or absent. */
 final class CountPartitionsOperation extends RequestOperation {
-    CountPartitionsOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    CountPartitionsOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override

@@ -5,11 +5,13 @@ import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.NewTask;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.QueueDefaults;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.DeduplicationRecord;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
@@ -18,19 +20,17 @@ import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.EnqueueResult;
-import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.OriginalTask;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Response;
-import java.util.ArrayList;
+import io.fenceq.protocol.wire.FieldWriter;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Enqueues tasks in list order, and those of one ordering key atomically. */
@@ -39,12 +39,12 @@ final class EnqueueOperation extends RequestOperation {
     private static final long MAX_WINDOW_WAIT_MILLIS = CALL_TIMEOUT_MILLIS - 1_000;
 
     private final class Item {
-        final EnqueueTaskRequest request;
+        final NewTask newTask;
         final QueuePartition partition;
         final TaskRow task;
-        final ByteString keyRow;
+        final @Nullable RowDigest keyRow;
         final long contentDigest;
-        final int callId;
+
         final @Nullable DeduplicationRow deduplication;
         final @Nullable DeduplicationRow alternateDeduplication;
         final @Nullable PurgedWindows purgedWindows;
@@ -56,33 +56,31 @@ final class EnqueueOperation extends RequestOperation {
         Problem refusal;
 
         /** Requires the task's rows. */
-        Item(EnqueueTaskRequest request, long queueId, long groupId, int callId) {
+        Item(NewTask newTask) {
             RowKeys rowKeys = shard.resources.rowKeys;
-            this.request = request;
-            this.callId = callId;
+            this.newTask = newTask;
+            long queueId = newTask.queueId;
             partition = requirePartition(queueId);
-            task = requireTask(rowKeys.forTask(queueId, request.getTaskKey()));
-            contentDigest = rowKeys.digestContent(request.getOrderingKey(), request.getPayload());
-            deduplication = requireWindow(queueId, request.getDeduplication().getId());
+            task = requireTask(rowKeys.digestKey(queueId, newTask.taskKey));
+            contentDigest = rowKeys.digestContent(
+                    newTask.orderingKey, newTask.body, newTask.payloadOffset, newTask.payloadLength);
+            deduplication =
+                    requireWindow(queueId, newTask.options.getDeduplication().getId());
             alternateDeduplication =
-                    requireWindow(queueId, request.getDeduplication().getAlternateId());
+                    requireWindow(queueId, newTask.options.getDeduplication().getAlternateId());
             purgedWindows = deduplication == null ? null : new PurgedWindows(EnqueueOperation.this, rowKeys, queueId);
-            keyRow = request.hasOrderingKey()
-                    ? requireKey(rowKeys.forOrderingKey(groupId, request.getOrderingKey())).key
-                    : ByteString.EMPTY;
+            keyRow = newTask.orderingKey.length == 0
+                    ? null
+                    : requireKey(rowKeys.digestKey(call.groupId, newTask.orderingKey)).digest;
         }
     }
 
-    private final List<EnqueueTaskRequest> tasks;
-    private final List<Item> items;
+    private final Item[] items;
     private boolean hasDeduplication;
 
-    EnqueueOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
-        tasks = request.getRequest().hasEnqueueTask()
-                ? List.of(request.getRequest().getEnqueueTask())
-                : request.getRequest().getEnqueueTasks().getTasksList();
-        items = new ArrayList<>(tasks.size());
+    EnqueueOperation(Shard shard, ShardCall call) {
+        super(shard, call);
+        items = new Item[call.tasks.size()];
     }
 
     /** Starts the reads on arrival, so that they overlap with those of earlier enqueues. */
@@ -93,9 +91,9 @@ final class EnqueueOperation extends RequestOperation {
     }
 
     private void requireRows() {
-        for (int i = 0; i < tasks.size(); i++) {
-            items.add(new Item(tasks.get(i), request.getQueueIds(i), request.getGroupId(), request.getCallIds(i)));
-            hasDeduplication |= tasks.get(i).hasDeduplication();
+        for (int i = 0; i < items.length; i++) {
+            items[i] = new Item(call.tasks.get(i));
+            hasDeduplication |= items[i].newTask.options.hasDeduplication();
         }
         requireDiscardedTaskKeys();
     }
@@ -111,7 +109,7 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             if (item.discardedTaskKey == null && (hasDeduplication || item.partition.hasDiscardedTaskKeys())) {
                 item.discardedTaskKey = requireDeduplication(shard.resources.rowKeys.forDiscardedTaskKey(
-                        item.partition.getQueueId(), item.request.getTaskKey()));
+                        item.partition.getQueueId(), item.newTask.getTaskKey()));
             }
         }
     }
@@ -134,16 +132,22 @@ final class EnqueueOperation extends RequestOperation {
                 || !checkCallOrder()
                 || !checkWindowEnds()
                 || !checkTaskKeys()) return;
-        if (request.getRequest().hasEnqueueTask()) {
-            replyAfterCommit(Response.newBuilder().setEnqueueTask(enqueue(items.get(0))));
-        } else {
-            var results = EnqueueTasksResponse.newBuilder();
-            for (Item item : items) {
-                var result = EnqueueResult.newBuilder();
-                results.addResults(
-                        item.refusal == null ? result.setTask(enqueue(item)) : result.setProblem(item.refusal));
+        if (call.isBatch) replyAfterCommit(Response.ENQUEUE_TASKS_FIELD_NUMBER, this::enqueueBatch);
+        else replyAfterCommit(Response.ENQUEUE_TASK_FIELD_NUMBER, output -> enqueue(items[0], output));
+    }
+
+    /** Writes an EnqueueTasksResponse. */
+    private void enqueueBatch(FieldWriter output) {
+        for (Item item : items) {
+            int resultOffset = output.beginMessage(EnqueueTasksResponse.RESULTS_FIELD_NUMBER);
+            if (item.refusal == null) {
+                int taskOffset = output.beginMessage(EnqueueResult.TASK_FIELD_NUMBER);
+                enqueue(item, output);
+                output.endMessage(taskOffset);
+            } else {
+                output.writeMessage(EnqueueResult.PROBLEM_FIELD_NUMBER, item.refusal);
             }
-            replyAfterCommit(Response.newBuilder().setEnqueueTasks(results));
+            output.endMessage(resultOffset);
         }
     }
 
@@ -152,11 +156,10 @@ final class EnqueueOperation extends RequestOperation {
         for (Item item : items) {
             long retentionMillis = item.partition.getSettings().getTaskKeyRetentionMillis();
             if (retentionMillis != QueueDefaults.RETAIN_FOREVER
-                    && request.getTransitMillis()
-                            > Math.max(CALL_TIMEOUT_MILLIS, retentionMillis - CALL_TIMEOUT_MILLIS)) {
+                    && call.transitMillis > Math.max(CALL_TIMEOUT_MILLIS, retentionMillis - CALL_TIMEOUT_MILLIS)) {
                 failNow(
                         ErrorCode.UNAVAILABLE,
-                        "the request may have been delayed by " + request.getTransitMillis()
+                        "the request may have been delayed by " + call.transitMillis
                                 + " ms, which is too long for taskKeyRetentionMillis=" + retentionMillis);
                 return false;
             }
@@ -166,7 +169,8 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Only duplicates pass: a lost task can belong between a duplicate and the next task of the request. */
     private boolean checkCallOrder() {
-        if (!shard.dataLoss.isBeforeLoss(request) || items.stream().allMatch(item -> item.task.exists())) return true;
+        if (!shard.dataLoss.isBeforeLoss(call) || Arrays.stream(items).allMatch(item -> item.task.exists()))
+            return true;
         replyAfterCommit(Response.newBuilder().setProblem(Problems.PRECEDES_DATA_LOSS));
         return false;
     }
@@ -190,11 +194,7 @@ final class EnqueueOperation extends RequestOperation {
                 return false;
             }
             long groupId = item.partition.getDescriptor().getGroup().getGroupId();
-            checkState(
-                    groupId == request.getGroupId(),
-                    "an enqueue into groupId=%s names %s",
-                    groupId,
-                    request.getGroupId());
+            checkState(groupId == call.groupId, "an enqueue into groupId=%s names %s", groupId, call.groupId);
         }
         return true;
     }
@@ -203,10 +203,10 @@ final class EnqueueOperation extends RequestOperation {
     private boolean checkTaskKeys() {
         for (Item item : items) {
             if (item.task.exists() || findDiscard(item) != null) continue;
-            checkDueTime(item, "runAt", item.request.getRunAt());
-            checkDueTime(item, "scheduleAt", item.request.getScheduleAt());
+            checkDueTime(item, "runAt", item.newTask.options.getRunAt());
+            checkDueTime(item, "scheduleAt", item.newTask.options.getScheduleAt());
         }
-        Map<ByteString, Long> newDigests = items.size() == 1 ? Map.of() : new HashMap<>();
+        Map<RowDigest, Long> newDigests = items.length == 1 ? Map.of() : new HashMap<>();
         for (Item item : items) {
             if (item.refusal != null && item.refusal.getCode() == ErrorCode.INVALID_ARGUMENT) continue;
             long expectedDigest = item.contentDigest;
@@ -215,22 +215,25 @@ final class EnqueueOperation extends RequestOperation {
                 expectedDigest = item.task.record.contentDigest;
             } else if (discard != null && discard.hasContentDigest()) {
                 expectedDigest = discard.getContentDigest();
-            } else if (items.size() > 1) {
-                expectedDigest = requireNonNull(newDigests.computeIfAbsent(item.task.key, key -> item.contentDigest));
+            } else if (items.length > 1) {
+                expectedDigest =
+                        requireNonNull(newDigests.computeIfAbsent(item.task.digest, key -> item.contentDigest));
             }
             if (expectedDigest != item.contentDigest) {
                 refuseKey(
                         item,
                         ErrorCode.TASK_KEY_CONFLICT,
-                        "taskKey=" + item.request.getTaskKey() + " is in use in partition=" + item.partition.getIndex()
-                                + " of queue=" + item.request.getQueue() + " with another payload or orderingKey");
+                        "taskKey=" + item.newTask.getTaskKey() + " is in use in partition=" + item.partition.getIndex()
+                                + " of queue=" + item.partition.getQueueName()
+                                + " with another payload or orderingKey");
             }
         }
         for (Item item : items) {
             if (item.refusal == null && !item.task.exists() && findDiscard(item) == null) checkNewTaskKey(item);
         }
-        Problem refusal = items.get(0).refusal;
-        if (refusal == null || !items.stream().allMatch(item -> Objects.equals(refusal, item.refusal))) return true;
+        Problem refusal = items[0].refusal;
+        if (refusal == null || !Arrays.stream(items).allMatch(item -> Objects.equals(refusal, item.refusal)))
+            return true;
         if (refusal.getRetryable()) failNow(refusal.getCode(), refusal.getDetail());
         else failAfterCommit(refusal.getCode(), refusal.getDetail());
         return false;
@@ -256,14 +259,14 @@ final class EnqueueOperation extends RequestOperation {
                     item,
                     ErrorCode.UNAVAILABLE,
                     "a purge has yet to cancel the task of deduplication.id="
-                            + item.request.getDeduplication().getId() + "; retry when it has finished");
+                            + item.newTask.options.getDeduplication().getId() + "; retry when it has finished");
         } else if (window != null && window.mayHaveEnded()) {
             // Discarding the task could lose it, and creating it could duplicate the first.
             refuseKey(
                     item,
                     ErrorCode.UNAVAILABLE,
                     "the window of deduplication.id="
-                            + item.request.getDeduplication().getId()
+                            + item.newTask.options.getDeduplication().getId()
                             + " may have ended during an outage, or a wall clock is wrong; retry in "
                             + window.getRemainingShardMillis() + " ms");
         }
@@ -272,9 +275,9 @@ final class EnqueueOperation extends RequestOperation {
     private void refuseKey(Item cause, ErrorCode code, String detail) {
         if (cause.refusal != null) return;
         cause.refusal = Problems.create(code, detail);
-        if (cause.keyRow.isEmpty()) return;
+        if (cause.keyRow == null) return;
         for (Item item : items) {
-            if (item.keyRow.equals(cause.keyRow)) item.refusal = cause.refusal;
+            if (cause.keyRow.equals(item.keyRow)) item.refusal = cause.refusal;
         }
     }
 
@@ -289,7 +292,11 @@ final class EnqueueOperation extends RequestOperation {
         DeduplicationRow alternate = item.alternateDeduplication;
         if (alternate != null
                 && isOpen(item, alternate)
-                && alternate.record.getKeyRow().equals(item.keyRow)) return alternate;
+                && alternate
+                        .record
+                        .getKeyRow()
+                        .equals(item.keyRow == null ? ByteString.EMPTY : item.keyRow.toRowKey(RowKeys.KEY)))
+            return alternate;
         return item.deduplication != null && isOpen(item, item.deduplication) ? item.deduplication : null;
     }
 
@@ -312,43 +319,38 @@ final class EnqueueOperation extends RequestOperation {
         return discardedTaskKey.record;
     }
 
-    private EnqueueTaskResponse enqueue(Item item) {
+    /** Writes an EnqueueTaskResponse. */
+    private void enqueue(Item item, FieldWriter output) {
         DeduplicationRow deduplication = item.deduplication;
         boolean isApplied = item.task.exists()
-                && isOwnEffect(item.task.record.enqueueCallId, item.callId)
-                && item.task.record.enqueueCallIdPrefix == request.getCallIdPrefix();
+                && isOwnEffect(item.task.record.enqueueCallId, item.newTask.callId)
+                && item.task.record.enqueueCallIdPrefix == call.callIdPrefix;
         DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);
         if (original != null) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
-            return EnqueueTaskResponse.newBuilder()
+            output.writeFields(EnqueueTaskResponse.newBuilder()
                     .setTaskId(original.getTaskId())
                     .setPartition(item.partition.getIndex())
                     .setDuplicate(true)
                     .setOriginal(OriginalTask.newBuilder().setTaskKey(original.getTaskKey()))
-                    .build();
+                    .build());
+            return;
         }
         boolean isDuplicate = item.task.exists() && !isApplied;
         if (isDuplicate) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
         } else if (!isApplied) {
             shard.lifecycle.createTask(
-                    item.task,
-                    item.partition,
-                    item.request,
-                    item.contentDigest,
-                    item.keyRow,
-                    item.callId,
-                    request.getCallIdPrefix());
+                    item.task, item.partition, item.newTask, item.contentDigest, item.keyRow, call.callIdPrefix);
             if (deduplication != null) {
                 deduplication.openWindow(
-                        item.task, item.request.getDeduplication().getWindowMillis());
+                        item.task, item.newTask.options.getDeduplication().getWindowMillis());
             }
         }
-        return EnqueueTaskResponse.newBuilder()
-                .setTaskId(item.task.record.getFirstTaskId())
-                .setPartition(item.partition.getIndex())
-                .setDuplicate(isDuplicate)
-                .setState(item.task.getState())
-                .build();
+        output.writeVarint(EnqueueTaskResponse.TASK_ID_FIELD_NUMBER, item.task.record.getFirstTaskId());
+        output.writeVarint(EnqueueTaskResponse.PARTITION_FIELD_NUMBER, item.partition.getIndex());
+        output.writeBool(EnqueueTaskResponse.DUPLICATE_FIELD_NUMBER, isDuplicate);
+        output.writeVarint(
+                EnqueueTaskResponse.STATE_FIELD_NUMBER, item.task.getState().getNumber());
     }
 }

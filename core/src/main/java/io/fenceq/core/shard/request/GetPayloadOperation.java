@@ -2,8 +2,8 @@ package io.fenceq.core.shard.request;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.Shard;
@@ -12,17 +12,15 @@ import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskPayload;
-import java.util.function.Consumer;
 
 /** Returns the payload and headers of a task without leasing it. */
 final class GetPayloadOperation extends TaskKeyOperation {
-    GetPayloadOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+    GetPayloadOperation(Shard shard, ShardCall call) {
         super(
                 shard,
-                request,
-                responder,
-                request.getRequest().getGetTaskPayload().getQueue(),
-                request.getRequest().getGetTaskPayload().getTaskKey());
+                call,
+                call.request.getRequest().getGetTaskPayload().getQueue(),
+                call.request.getRequest().getGetTaskPayload().getTaskKey());
     }
 
     @Override
@@ -36,7 +34,7 @@ final class GetPayloadOperation extends TaskKeyOperation {
         if (!checkCurrentStep(task) || !CallerChecks.checkTask(this, task)) return;
         requireBody(task);
         if (isWaiting()) return;
-        TaskBody body = requireNonNull(task.body);
+        TaskBody body = RowValues.parseValue(TaskBody.parser(), requireNonNull(task.body));
         replyAfterCommit(Response.newBuilder()
                 .setGetTaskPayload(TaskPayload.newBuilder()
                         .setTaskId(task.record.taskId)

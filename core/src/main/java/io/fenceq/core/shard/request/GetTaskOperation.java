@@ -1,7 +1,6 @@
 package io.fenceq.core.shard.request;
 
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
@@ -10,17 +9,15 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetTaskRequest;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskStatus;
-import java.util.function.Consumer;
 
 /** Reports the state and history of one task key. */
 final class GetTaskOperation extends TaskKeyOperation {
-    GetTaskOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+    GetTaskOperation(Shard shard, ShardCall call) {
         super(
                 shard,
-                request,
-                responder,
-                request.getRequest().getGetTask().getQueue(),
-                request.getRequest().getGetTask().getTaskKey());
+                call,
+                call.request.getRequest().getGetTask().getQueue(),
+                call.request.getRequest().getGetTask().getTaskKey());
     }
 
     @Override

@@ -1,12 +1,11 @@
 package io.fenceq.core.shard.request;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.HistoryRecord;
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
@@ -16,12 +15,11 @@ import io.fenceq.protocol.v1.ListKeyHistoryResponse;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.store.ReadResult;
 import java.util.Arrays;
-import java.util.function.Consumer;
 
 /** Reads one page of an ordering key's history. */
 final class ListKeyHistoryOperation extends RequestOperation {
-    ListKeyHistoryOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    ListKeyHistoryOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override

@@ -1,10 +1,9 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ChangeRecord;
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
@@ -22,13 +21,12 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateOrderingKeyResponse;
 import io.fenceq.store.ReadResult;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects, pauses or resumes one ordering key. */
 final class OrderingKeyOperation extends RequestOperation {
-    OrderingKeyOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    OrderingKeyOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override
@@ -59,25 +57,25 @@ final class OrderingKeyOperation extends RequestOperation {
     }
 
     private void describeKey(KeyRow key, GetOrderingKeyRequest query) {
-        DeduplicationRow cancellation = requireDeduplication(RowKeys.forKeyCancellation(key.key));
-        long afterTaskId = Math.max(Paging.parseTaskId(query.getPageToken()), key.record.getCurrentTaskId());
+        DeduplicationRow cancellation = requireDeduplication(RowKeys.forKeyCancellation(key.getKey()));
+        long afterTaskId = Math.max(Paging.parseTaskId(query.getPageToken()), key.currentTaskId);
         ReadResult.Rows page = requireScan(
-                RowKeys.forSuccessor(key.key, afterTaskId + 1),
-                RowKeys.forSuccessor(key.key, Long.MAX_VALUE),
+                RowKeys.forSuccessor(key.digest, afterTaskId + 1),
+                RowKeys.forSuccessor(key.digest, Long.MAX_VALUE),
                 Paging.getPageSize(query.getPageSize()));
         if (page == null) return;
         page = IndexPages.limitPage(page);
         List<TaskRow> successors = requireTasks(page);
-        TaskRow current = key.hasCurrentTask() ? requireTask(key.record.getCurrentTaskRow()) : null;
+        TaskRow current = key.hasCurrentTask() ? requireTask(key.getCurrentTask()) : null;
         if (isWaiting()) return;
         OrderingKey.Builder result = OrderingKey.newBuilder()
                 .setStatus(getStatus(current))
-                .setPaused(key.record.getIsPaused())
+                .setPaused(key.isPaused)
                 .setRecentlyCancelled(cancellation.isWindowOpen())
-                .setSuccessorCount(key.record.getSuccessorCount());
+                .setSuccessorCount(key.successorCount);
         if (current != null) result.setCurrentTask(TaskViews.createStatus(this, current));
         for (TaskRow successor : successors) {
-            boolean isStillListed = successor.record.isSuccessor && successor.record.keyRow.equals(key.key);
+            boolean isStillListed = successor.record.isSuccessor && key.digest.equals(successor.record.keyRow);
             if (isStillListed) result.addSuccessors(TaskViews.createStatus(this, successor));
         }
         result.setNextPageToken(IndexPages.getNextPageToken(page));

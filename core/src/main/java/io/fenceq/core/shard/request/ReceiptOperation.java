@@ -3,12 +3,12 @@ package io.fenceq.core.shard.request;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.core.proto.Continuation;
 import io.fenceq.core.proto.GroupRecord;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.TaskRecord.Outcome;
 import io.fenceq.core.shard.CallerChecks;
@@ -18,19 +18,18 @@ import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.IdempotencyKeys;
+import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.CompleteTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ExtendLeaseRequest;
 import io.fenceq.protocol.v1.ExtendLeaseResponse;
-import io.fenceq.protocol.v1.FailTaskResponse;
 import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.ReleaseTaskRequest;
-import io.fenceq.protocol.v1.ReleaseTaskResponse;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
-import java.util.function.Consumer;
+import java.util.List;
 
 /** Completes, continues, fails, releases or extends an attempt, after checking its receipt. */
 final class ReceiptOperation extends RequestOperation {
@@ -39,13 +38,18 @@ final class ReceiptOperation extends RequestOperation {
 
     private static final String ISSUED_BEFORE_LOSS = "was issued before the store was restored or recovered";
 
+    /** Stands for a completion that was decoded in place. */
+    private static final Request PLAIN_COMPLETION = Request.newBuilder()
+            .setCompleteTask(CompleteTaskRequest.getDefaultInstance())
+            .build();
+
     private final Request clientRequest;
     private final Receipt receipt;
 
-    ReceiptOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
-        clientRequest = request.getRequest();
-        receipt = requireNonNull(Receipt.parse(Receipt.getText(clientRequest)));
+    ReceiptOperation(Shard shard, ShardCall call) {
+        super(shard, call);
+        clientRequest = request.hasRequest() ? request.getRequest() : PLAIN_COMPLETION;
+        receipt = requireNonNull(call.receipt);
     }
 
     @Override
@@ -72,7 +76,7 @@ final class ReceiptOperation extends RequestOperation {
         } else if (!isLatestAttempt) {
             answerSupersededAttempt(task.record);
         } else if (outcome == getRequestedOutcome() && outcome != Outcome.OPEN && !hasNextStep()) {
-            replyWithOutcome(!isOwnEffect(task.record.completionCallId, request.getCallIds(0)));
+            replyWithOutcome(!isOwnEffect(task.record.completionCallId, call.callId));
         } else if (outcome != Outcome.OPEN) {
             rejectStale(ErrorCode.STALE_ATTEMPT, "has ended; the task is " + task.getState());
         } else if (task.record.leaseSecret != receipt.secret()) {
@@ -82,7 +86,8 @@ final class ReceiptOperation extends RequestOperation {
         } else if (clientRequest.getExtendLease().getConfirmOnly()) {
             shard.lifecycle.setAttemptConfirmed(task, true);
             replyAfterCommit(Response.newBuilder()
-                    .setExtendLease(ExtendLeaseResponse.newBuilder().setReceipt(task.formatReceipt())));
+                    .setExtendLease(ExtendLeaseResponse.newBuilder()
+                            .setReceipt(task.createReceipt().format())));
         } else if (clientRequest.hasExtendLease()) {
             extendLease(task, clientRequest.getExtendLease());
         } else if (isRepeatedLeaseRelease(task)) {
@@ -99,21 +104,21 @@ final class ReceiptOperation extends RequestOperation {
 
     /** A redrive, or a lease between two tries of one call, does not turn an applied failure or release into a rejection. */
     private void answerSupersededAttempt(MutableTaskRecord task) {
+        List<TaskEvent> history = task.history.toList();
         boolean canBeRepeat = (clientRequest.hasFailTask() || clientRequest.hasReleaseTask())
                 && receipt.taskId() >= task.getFirstTaskId()
-                && !task.history.isEmpty();
+                && !history.isEmpty();
         TaskEvent.Type type = clientRequest.hasFailTask() ? TaskEvent.Type.FAILED : TaskEvent.Type.RELEASED;
         boolean isApplied = canBeRepeat
-                && task.history.stream()
+                && history.stream()
                         .anyMatch(event -> event.getType() == type && event.getAttempt() == receipt.attempt());
         boolean isForgotten = canBeRepeat
-                && task.history.get(0).getAttempt() >= receipt.attempt()
-                && (task.history.get(0).getAttempt() > receipt.attempt()
-                        || task.history.get(0).getType() != TaskEvent.Type.LEASED);
-        if (isApplied
-                && (task.attempt == receipt.attempt() || isOwnEffect(task.completionCallId, request.getCallIds(0)))) {
+                && history.get(0).getAttempt() >= receipt.attempt()
+                && (history.get(0).getAttempt() > receipt.attempt()
+                        || history.get(0).getType() != TaskEvent.Type.LEASED);
+        if (isApplied && (task.attempt == receipt.attempt() || isOwnEffect(task.completionCallId, call.callId))) {
             replyWithOutcome(true);
-        } else if (request.getIsInDoubt() && (isApplied || isForgotten)) {
+        } else if (call.isInDoubt && (isApplied || isForgotten)) {
             rejectStale(ErrorCode.OUTCOME_UNKNOWN, "has ended, possibly by an earlier try of this call");
         } else {
             rejectStale(
@@ -141,7 +146,7 @@ final class ReceiptOperation extends RequestOperation {
             if (step.getQueue().equals(continuation.getQueue())
                     && shard.resources.rowKeys.digestContent("", step.getPayload())
                             == continuation.getContentDigest()) {
-                replyWithOutcome(!isOwnEffect(continuation.getCallId(), request.getCallIds(0)));
+                replyWithOutcome(!isOwnEffect(continuation.getCallId(), call.callId));
             } else {
                 rejectStale(ErrorCode.STALE_ATTEMPT, "has ended with a next step in queue=" + continuation.getQueue());
             }
@@ -168,7 +173,7 @@ final class ReceiptOperation extends RequestOperation {
             // After a commit, because a later owner may have applied an earlier copy of the request.
             replyAfterCommit(ShardResponse.newBuilder().setRejection(ShardResponse.Rejection.PARTITION_OUTDATED));
         } else {
-            shard.lifecycle.continueTask(this, task, target, step, request.getCallIds(0));
+            shard.lifecycle.continueTask(this, task, target, step, call.callId);
             if (!isWaiting()) replyWithOutcome(false);
         }
     }
@@ -195,20 +200,19 @@ final class ReceiptOperation extends RequestOperation {
         }
         if (isWaiting()) return;
         shard.lifecycle.setAttemptConfirmed(task, !release.getUndelivered());
-        task.record.completionCallId = request.getCallIds(0);
+        task.record.completionCallId = call.callId;
         replyWithOutcome(false);
     }
 
     private void replyWithOutcome(boolean isRepeat) {
-        Response.Builder response = Response.newBuilder();
-        replyAfterCommit(
-                switch (getRequestedOutcome()) {
-                    case COMPLETED ->
-                        response.setCompleteTask(
-                                CompleteTaskResponse.newBuilder().setDuplicate(isRepeat));
-                    case FAILED -> response.setFailTask(FailTaskResponse.getDefaultInstance());
-                    default -> response.setReleaseTask(ReleaseTaskResponse.getDefaultInstance());
-                });
+        switch (getRequestedOutcome()) {
+            case COMPLETED ->
+                replyAfterCommit(
+                        Response.COMPLETE_TASK_FIELD_NUMBER,
+                        output -> output.writeBool(CompleteTaskResponse.DUPLICATE_FIELD_NUMBER, isRepeat));
+            case FAILED -> replyAfterCommit(Response.FAIL_TASK_FIELD_NUMBER, output -> {});
+            default -> replyAfterCommit(Response.RELEASE_TASK_FIELD_NUMBER, output -> {});
+        }
     }
 
     private void extendLease(TaskRow task, ExtendLeaseRequest extension) {
@@ -223,7 +227,7 @@ final class ReceiptOperation extends RequestOperation {
         // A hand-out needs its lease even if it is a copy that replaceLease ignores.
         if (!extension.getAllowShortening() || isHandOut) shard.lifecycle.extendLease(task, leaseMillis);
         var response = ExtendLeaseResponse.newBuilder()
-                .setReceipt(task.formatReceipt())
+                .setReceipt(task.createReceipt().format())
                 .setLeaseMillis(leaseMillis);
         if (extension.getReturnTask())
             response.setTask(IdempotencyKeys.addKey(TaskViews.createLeasedTask(shard, task, leaseMillis)));
@@ -247,7 +251,7 @@ final class ReceiptOperation extends RequestOperation {
     }
 
     private long computeExtensionId(ByteString requestId) {
-        return requestId.isEmpty() ? request.getCallIds(0) : shard.resources.rowKeys.digestContent("", requestId);
+        return requestId.isEmpty() ? call.callId : shard.resources.rowKeys.digestContent("", requestId);
     }
 
     private void rejectStale(ErrorCode code, String reason) {

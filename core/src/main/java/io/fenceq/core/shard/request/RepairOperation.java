@@ -1,10 +1,9 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.Tenure;
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.shard.CallerChecks;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
@@ -24,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's retry, cancellation, redrive or rescheduling of one task. */
@@ -38,13 +36,12 @@ final class RepairOperation extends TaskKeyOperation {
     private final RepairTaskRequest repair;
     private long scannedSuccessorVersion = -1;
 
-    RepairOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
+    RepairOperation(Shard shard, ShardCall call) {
         super(
                 shard,
-                request,
-                responder,
-                request.getRequest().getRepairTask().getQueue(),
-                request.getRequest().getRepairTask().getTaskKey());
+                call,
+                call.request.getRequest().getRepairTask().getQueue(),
+                call.request.getRequest().getRepairTask().getTaskKey());
         repair = request.getRequest().getRepairTask();
     }
 
@@ -132,7 +129,7 @@ final class RepairOperation extends TaskKeyOperation {
         }
         if (repair.hasOrderingKey()
                 && !task.isRetired()
-                && !repair.getOrderingKey().equals(task.record.orderingKey)) {
+                && !repair.getOrderingKey().equals(task.record.getOrderingKey())) {
             return "it does not have orderingKey=" + repair.getOrderingKey();
         }
         if (task.hasLostStep() && repair.getAction() != RepairAction.CANCEL) {
@@ -175,31 +172,30 @@ final class RepairOperation extends TaskKeyOperation {
                 && task.getState() != TaskState.DEAD_LETTERED;
         if (!isCurrent || request.hasSelection()) return null;
         // The cancellation needs the key's row too, so one store request reads both.
-        requireKey(task.record.keyRow);
-        return requireDeduplication(RowKeys.forKeyCancellation(task.record.keyRow));
+        requireKeyOf(task);
+        return requireDeduplication(RowKeys.forKeyCancellation(task.record.getKeyRow()));
     }
 
     /** The successors of a dead-lettered task are all unfinished tasks of its key, which it held until it failed. */
     private boolean cancelSuccessors(TaskRow task) {
-        KeyRow key = requireKey(task.record.keyRow);
+        KeyRow key = requireKeyOf(task);
         if (isWaiting()) return false;
         if (scannedSuccessorVersion != key.getSuccessorVersion()) forgetScan();
         scannedSuccessorVersion = key.getSuccessorVersion();
         ReadResult.Rows page = requireScan(
-                RowKeys.forSuccessor(key.key, task.record.taskId + 1),
-                RowKeys.forSuccessor(key.key, Long.MAX_VALUE),
+                RowKeys.forSuccessor(key.digest, task.record.taskId + 1),
+                RowKeys.forSuccessor(key.digest, Long.MAX_VALUE),
                 MAX_CANCELLED_SUCCESSORS + 1);
         if (page == null) return false;
         // A repair by filter spares the successors that were enqueued after it began.
         long snapshotId = request.hasSelection() ? request.getSelection().getSnapshotId() : Long.MAX_VALUE;
-        List<TaskPointer> pointers =
+        List<IndexEntry> pointers =
                 page.rows().stream().map(IndexPages::parsePointer).toList();
         int selectedCount = (int) pointers.stream()
-                .filter(pointer -> pointer.getTaskId() < snapshotId)
+                .filter(pointer -> pointer.taskId() < snapshotId)
                 .count();
-        boolean includesCurrent = task.getState() == TaskState.DEAD_LETTERED
-                && key.hasCurrentTask()
-                && key.record.getCurrentTaskId() < snapshotId;
+        boolean includesCurrent =
+                task.getState() == TaskState.DEAD_LETTERED && key.hasCurrentTask() && key.currentTaskId < snapshotId;
         if (selectedCount + (includesCurrent ? 1 : 0) > MAX_CANCELLED_SUCCESSORS) {
             failAfterCommit(
                     ErrorCode.TASK_STATE_CONFLICT,
@@ -208,7 +204,7 @@ final class RepairOperation extends TaskKeyOperation {
             return false;
         }
         List<TaskRow> successors = new ArrayList<>(requireTasks(page).subList(0, selectedCount));
-        TaskRow current = includesCurrent ? requireTask(key.record.getCurrentTaskRow()) : null;
+        TaskRow current = includesCurrent ? requireTask(key.getCurrentTask()) : null;
         if (isWaiting()) return false;
         if (current != null && current.getState() == TaskState.LEASED && !repair.getAllowLeased()) {
             failAfterCommit(
@@ -234,7 +230,7 @@ final class RepairOperation extends TaskKeyOperation {
         for (TaskRow successor : successors.subList(0, selectedCount))
             shard.lifecycle.cancelTask(successor, repair.getReason(), actor);
         // The first spared successor becomes current in this commit, so the operation cannot wait for its index page.
-        boolean releasesKey = includesCurrent || key.record.getCurrentTaskId() == task.record.taskId;
+        boolean releasesKey = includesCurrent || key.currentTaskId == task.record.taskId;
         if (releasesKey
                 && selectedCount < pointers.size()
                 && key.getSuccessors().peekFirst() == null)

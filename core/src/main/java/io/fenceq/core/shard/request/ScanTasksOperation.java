@@ -1,11 +1,11 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.ScanTasks;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskSelection;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
@@ -24,7 +24,6 @@ import io.fenceq.store.ReadResult;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +39,8 @@ final class ScanTasksOperation extends RequestOperation {
     /** 0 except in a purge. See ScanTasks.move_id. */
     private long moveId;
 
-    ScanTasksOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    ScanTasksOperation(Shard shard, ShardCall call) {
+        super(shard, call);
         scan = request.getScanTasks();
         snapshotId = scan.getSnapshotId();
         moveId = scan.getMoveId();
@@ -70,7 +69,7 @@ final class ScanTasksOperation extends RequestOperation {
         ReadResult.Rows page = requirePage(partition, key);
         if (page == null || isWaiting()) return;
         page = IndexPages.limitPage(page);
-        List<TaskPointer> pointers =
+        List<IndexEntry> pointers =
                 page.rows().stream().map(IndexPages::parsePointer).toList();
         List<TaskRow> tasks = requireListedTasks(pointers, key);
         if (isWaiting()) return;
@@ -79,7 +78,7 @@ final class ScanTasksOperation extends RequestOperation {
         for (TaskRow task : tasks) result.addTasks(TaskViews.createStatus(this, task));
         if (scan.hasAfterDueMillis())
             response.setAfterDueMillis(
-                    page.hasMore() ? pointers.get(pointers.size() - 1).getDueMillis() : 0);
+                    page.hasMore() ? pointers.get(pointers.size() - 1).dueMillis() : 0);
         replyAfterCommit(response.setResponse(Response.newBuilder().setListTasks(result)));
     }
 
@@ -117,16 +116,16 @@ final class ScanTasksOperation extends RequestOperation {
         if (fromId >= toId || (key != null && scan.getState() != TaskState.WAITING)) return EMPTY_PAGE;
         LongFunction<byte[]> toRowKey = taskId -> key == null
                 ? RowKeys.forPair(RowKeys.getStateTable(scan.getState()), partition.getQueueId(), taskId)
-                : RowKeys.forSuccessor(key.key, taskId);
+                : RowKeys.forSuccessor(key.digest, taskId);
         return requireScan(toRowKey.apply(fromId), toRowKey.apply(toId), scan.getPageSize());
     }
 
     /** Returns the tasks that still belong to the page. The result is meaningless if the operation is waiting afterwards. */
-    private List<TaskRow> requireListedTasks(List<TaskPointer> pointers, @Nullable KeyRow key) {
+    private List<TaskRow> requireListedTasks(List<IndexEntry> pointers, @Nullable KeyRow key) {
         Map<Long, TaskRow> tasksByIndexId = new LinkedHashMap<>();
-        if (key != null && key.record.getCurrentTaskId() > scan.getAfterTaskId())
-            tasksByIndexId.put(key.record.getCurrentTaskId(), requireTask(key.record.getCurrentTaskRow()));
-        for (TaskPointer pointer : pointers) tasksByIndexId.put(pointer.getTaskId(), requireTask(pointer));
+        if (key != null && key.currentTaskId > scan.getAfterTaskId())
+            tasksByIndexId.put(key.currentTaskId, requireTask(key.getCurrentTask()));
+        for (IndexEntry pointer : pointers) tasksByIndexId.put(pointer.taskId(), requireTask(pointer));
         if (isWaiting()) return List.of();
         return tasksByIndexId.entrySet().stream()
                 .filter(entry -> isListed(entry.getValue(), entry.getKey()))
@@ -137,7 +136,7 @@ final class ScanTasksOperation extends RequestOperation {
     private boolean isListed(TaskRow task, long indexId) {
         if (task.record.queueId != request.getQueueIds(0)
                 || task.getState() != scan.getState()
-                || task.getIndexPosition().getTaskId() != indexId) {
+                || task.getIndexPosition().taskId() != indexId) {
             return false;
         }
         if (snapshotId == 0) return true;

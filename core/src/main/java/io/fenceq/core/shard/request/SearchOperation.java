@@ -3,6 +3,7 @@ package io.fenceq.core.shard.request;
 import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
@@ -11,7 +12,6 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ScheduledPartition;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +65,8 @@ final class SearchOperation extends RequestOperation {
     private byte @Nullable [] nextScanKey;
     private int visitedCount;
 
-    SearchOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    SearchOperation(Shard shard, ShardCall call) {
+        super(shard, call);
         if (shard.computeOtherTotals().getPartitionCount() == 0) {
             for (QueuePartition partition : shard.getPartitions()) remainingQueueIds.add(partition.getQueueId());
         } else if (request.getQueueIdsCount() > 0) {

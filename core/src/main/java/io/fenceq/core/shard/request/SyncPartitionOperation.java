@@ -1,23 +1,22 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.QueueDescriptor;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
 
 /** Creates, updates or deletes a partition as the catalog's descriptor says, and reports its counts and watermarks. */
 public final class SyncPartitionOperation extends RequestOperation {
     private long readWatermarkAtScan = -1;
 
-    public SyncPartitionOperation(Shard shard, ShardRequest request, Consumer<ShardResponse.Builder> responder) {
-        super(shard, request, responder);
+    public SyncPartitionOperation(Shard shard, ShardCall call) {
+        super(shard, call);
     }
 
     @Override

@@ -1,15 +1,13 @@
 package io.fenceq.core.shard.request;
 
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.StepKey;
-import io.fenceq.core.proto.ShardRequest;
-import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An operation on the task that a task key names. */
@@ -19,13 +17,8 @@ abstract class TaskKeyOperation extends RequestOperation {
     /** Present if {@code taskKey} names a later step. The request then has the ID of the task's first queue. */
     final @Nullable StepKey stepKey;
 
-    TaskKeyOperation(
-            Shard shard,
-            ShardRequest request,
-            Consumer<ShardResponse.Builder> responder,
-            String queue,
-            String taskKey) {
-        super(shard, request, responder);
+    TaskKeyOperation(Shard shard, ShardCall call, String queue, String taskKey) {
+        super(shard, call);
         this.taskKey = taskKey;
         stepKey = request.getIsEnqueuedTaskKey() ? null : StepKey.parse(queue, taskKey);
     }

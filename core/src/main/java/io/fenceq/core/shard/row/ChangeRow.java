@@ -43,7 +43,7 @@ public final class ChangeRow extends Row {
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
         mutations.put(
-                key.toByteArray(),
+                encodeKey(),
                 requireNonNull(outcome).toByteArray(),
                 storage.tenure.getShardTimeMillis() + RETENTION_MILLIS);
     }

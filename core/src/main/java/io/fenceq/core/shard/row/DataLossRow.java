@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.LazyQueue;
-import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.CallOrder;
@@ -78,11 +78,11 @@ public final class DataLossRow extends Row {
      * Returns whether a producer may have ordered the tasks of {@code enqueue} without regard to the loss. If the history ID does
      * not decide that, only a call that is younger than the reopening is safe. Shard time never runs fast, so it errs toward true.
      */
-    public boolean isBeforeLoss(ShardRequest enqueue) {
-        if (reopeningMillis == null || !enqueue.hasCallOrder()) return false;
-        CallOrder order = enqueue.getCallOrder();
+    public boolean isBeforeLoss(ShardCall enqueue) {
+        CallOrder order = enqueue.callOrder;
+        if (reopeningMillis == null || order == null) return false;
         if (getHistoryId() != NO_HISTORY_ID && order.getHistoryId() == getHistoryId()) return false;
-        return enqueue.getIsFromOtherHistory()
+        return enqueue.request.getIsFromOtherHistory()
                 || order.getAgeMillis() > storage.tenure.getShardTimeMillis() - reopeningMillis;
     }
 
@@ -131,7 +131,7 @@ public final class DataLossRow extends Row {
         mutations.delete(DataLossMarker.createKey());
         byte[] value = Bytes.concat(
                 new DataLossMarker(epoch, getHistoryId()).encode(), Longs.toByteArray(requireNonNull(reopeningMillis)));
-        mutations.put(key.toByteArray(), value, Mutations.NEVER_EXPIRES);
+        mutations.put(encodeKey(), value, Mutations.NEVER_EXPIRES);
     }
 
     @Override

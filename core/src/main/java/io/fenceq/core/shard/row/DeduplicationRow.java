@@ -66,8 +66,8 @@ public final class DeduplicationRow extends Row {
         long storeMillis = storage.tenure.getStoreWallMillis();
         replaceRecord(DeduplicationRecord.newBuilder()
                 .setTaskId(task.record.taskId)
-                .setTaskKey(task.record.taskKey)
-                .setKeyRow(task.record.keyRow)
+                .setTaskKey(task.record.getTaskKey())
+                .setKeyRow(task.record.getKeyRow())
                 .setShardDeadlineMillis(storage.tenure.getShardTimeMillis() + windowMillis)
                 .setStoreDeadlineMillis(storeMillis == 0 ? 0 : storeMillis + windowMillis)
                 .setWallDeadlineMillis(storage.context.getWallMillis() + windowMillis));
@@ -109,7 +109,7 @@ public final class DeduplicationRow extends Row {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        mutations.put(key.toByteArray(), record.toByteArray(), ArchivedKeys.toFinalExpiry(getExpiryMillis()));
+        mutations.put(encodeKey(), record.toByteArray(), ArchivedKeys.toFinalExpiry(getExpiryMillis()));
     }
 
     @Override

@@ -1,21 +1,25 @@
 package io.fenceq.core.shard.row;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.KeyRecord;
+import io.fenceq.core.shard.storage.DigestRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ReadWaiter;
-import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The row of one ordering key: its current task, which alone may run, and the successors in commit order. */
-public final class KeyRow extends Row {
+public final class KeyRow extends DigestRow {
     private static final int OVERHEAD_BYTES = 400;
 
     /** A key with at most this many successors keeps all of them in its row, and so needs no scan. */
@@ -24,8 +28,14 @@ public final class KeyRow extends Row {
     /** The part of a page of successors that the row keeps, so that a drain scans once for that many tasks. */
     private static final int MAX_STORED_SUCCESSORS = 8;
 
-    /** Changed only by {@code TaskLifecycle}. */
-    public final KeyRecord.Builder record = KeyRecord.newBuilder();
+    // The fields of a KeyRecord. Only TaskLifecycle changes them.
+    public @Nullable RowDigest currentTask;
+    public long currentTaskId;
+    public long successorCount;
+    public boolean isPaused;
+
+    /** As last read or written. It starts {@link #successors}. */
+    private List<IndexEntry> firstSuccessors = List.of();
 
     /** Counts the changes of the successors while this row is in memory. */
     private long successorVersion;
@@ -37,12 +47,21 @@ public final class KeyRow extends Row {
     /** Of a deeper key. It falls to 1 as a page is used up, because each stored successor lengthens every write. */
     private int storedSuccessorLimit = 1;
 
-    public KeyRow(ShardStorage storage, ByteString key) {
-        super(storage, key);
+    public KeyRow(ShardStorage storage, RowDigest digest) {
+        super(storage, digest);
+    }
+
+    @Override
+    protected byte getTable() {
+        return RowKeys.KEY;
     }
 
     public boolean hasCurrentTask() {
-        return !record.getCurrentTaskRow().isEmpty();
+        return currentTask != null;
+    }
+
+    public RowDigest getCurrentTask() {
+        return requireNonNull(currentTask);
     }
 
     public long getSuccessorVersion() {
@@ -54,10 +73,11 @@ public final class KeyRow extends Row {
             successors = new PagedIndex(
                     storage,
                     storage.resources.successorBudget,
-                    pointer -> RowKeys.forSuccessor(key, pointer.getTaskId()),
-                    record.getCurrentTaskId(),
-                    record.getSuccessorCount() == record.getFirstSuccessorsCount());
-            successors.restoreFirstEntries(record.getFirstSuccessorsList());
+                    pointer -> RowKeys.forSuccessor(digest, pointer.taskId()),
+                    currentTaskId,
+                    successorCount == firstSuccessors.size());
+            successors.restoreFirstEntries(firstSuccessors);
+            firstSuccessors = List.of();
         }
         return successors;
     }
@@ -98,33 +118,37 @@ public final class KeyRow extends Row {
 
     private void countSuccessor(TaskRow task, boolean isSuccessor) {
         task.record.isSuccessor = isSuccessor;
-        record.setSuccessorCount(record.getSuccessorCount() + (isSuccessor ? 1 : -1));
+        successorCount += isSuccessor ? 1 : -1;
         successorVersion++;
         markChanged();
     }
 
     @Override
     public void decode(byte[] value) {
-        record.mergeFrom(RowValues.parseValue(KeyRecord.parser(), value));
+        KeyRecord record = RowValues.parseValue(KeyRecord.parser(), value);
+        currentTask = record.getCurrentTaskRow().isEmpty() ? null : RowDigest.fromRowKey(record.getCurrentTaskRow());
+        currentTaskId = record.getCurrentTaskId();
+        successorCount = record.getSuccessorCount();
+        isPaused = record.getIsPaused();
+        firstSuccessors = record.getFirstSuccessorsList().stream()
+                .map(IndexEntry::fromPointer)
+                .toList();
         isStored = true;
-        if (record.getSuccessorCount() > MAX_SHALLOW_SUCCESSORS) {
-            storedSuccessorLimit = Math.max(1, record.getFirstSuccessorsCount());
+        if (successorCount > MAX_SHALLOW_SUCCESSORS) {
+            storedSuccessorLimit = Math.max(1, firstSuccessors.size());
         }
     }
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        if (successors != null) {
-            record.clearFirstSuccessors().addAllFirstSuccessors(successors.peekFirst(getStoredSuccessorLimit()));
-        }
-        if (exists()) storage.resources.rowEncoder.putRow(mutations, key.toByteArray(), record.build()::writeTo);
-        else if (isStored) mutations.delete(key.toByteArray());
+        if (exists()) putRecord(mutations);
+        else if (isStored) mutations.delete(encodeKey());
         isStored = exists();
     }
 
     @Override
     public int countVariableBytes() {
-        return (int) Math.min(record.getSuccessorCount(), getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES;
+        return (int) Math.min(successorCount, getStoredSuccessorLimit()) * RecordCopies.MAX_COPY_BYTES;
     }
 
     @Override
@@ -143,15 +167,30 @@ public final class KeyRow extends Row {
         if (successors != null) successors.discard();
     }
 
+    private void putRecord(Mutations.Builder mutations) {
+        FieldWriter output = storage.resources.rowEncoder.beginValue();
+        if (currentTask != null) currentTask.writeRowKey(output, KeyRecord.CURRENT_TASK_ROW_FIELD_NUMBER, RowKeys.TASK);
+        output.writeVarint(KeyRecord.CURRENT_TASK_ID_FIELD_NUMBER, currentTaskId);
+        output.writeVarint(KeyRecord.SUCCESSOR_COUNT_FIELD_NUMBER, successorCount);
+        output.writeBool(KeyRecord.IS_PAUSED_FIELD_NUMBER, isPaused);
+        if (successors != null) firstSuccessors = successors.peekFirst(getStoredSuccessorLimit());
+        for (int index = 0; index < firstSuccessors.size(); index++) {
+            int lengthOffset = output.beginMessage(KeyRecord.FIRST_SUCCESSORS_FIELD_NUMBER);
+            firstSuccessors.get(index).writeTo(output);
+            output.endMessage(lengthOffset);
+        }
+        storage.resources.rowEncoder.putValue(mutations, encodeKey(), Mutations.NEVER_EXPIRES);
+    }
+
     private int getStoredSuccessorLimit() {
-        return record.getSuccessorCount() <= MAX_SHALLOW_SUCCESSORS ? MAX_SHALLOW_SUCCESSORS : storedSuccessorLimit;
+        return successorCount <= MAX_SHALLOW_SUCCESSORS ? MAX_SHALLOW_SUCCESSORS : storedSuccessorLimit;
     }
 
     private boolean isCurrentTaskCached() {
-        return storage.rows.findRow(record.getCurrentTaskRow()) instanceof TaskRow current && current.isCacheable();
+        return storage.rows.findRow(RowKeys.TASK, getCurrentTask()) instanceof TaskRow current && current.isCacheable();
     }
 
     private boolean exists() {
-        return hasCurrentTask() || record.getIsPaused();
+        return hasCurrentTask() || isPaused;
     }
 }

@@ -42,8 +42,8 @@ public final class MessageRow<M extends Message> extends Row {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
-        if (value != null) mutations.put(key.toByteArray(), value.toByteArray(), Mutations.NEVER_EXPIRES);
-        else if (isStored) mutations.delete(key.toByteArray());
+        if (value != null) mutations.put(encodeKey(), value.toByteArray(), Mutations.NEVER_EXPIRES);
+        else if (isStored) mutations.delete(encodeKey());
         isStored = value != null;
     }
 

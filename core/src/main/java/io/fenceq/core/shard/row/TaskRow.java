@@ -5,22 +5,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RecordCopies;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowEncoder;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.format.RowValues;
 import io.fenceq.core.format.TaskRecords;
-import io.fenceq.core.proto.TaskBody;
-import io.fenceq.core.proto.TaskPointer;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.storage.DigestRow;
 import io.fenceq.core.shard.storage.ReadWaiter;
-import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
-import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
@@ -33,15 +30,16 @@ import org.jspecify.annotations.Nullable;
  * The row of one task key. The task's body row and index rows are derived from its record when a batch is sealed, so
  * they cannot disagree with it, and a state that lasts less than one batch writes nothing.
  */
-public final class TaskRow extends Row {
+public final class TaskRow extends DigestRow {
     private static final int OVERHEAD_BYTES = 900;
+    private static final byte[] EMPTY_BODY = new byte[0];
     private static final int EVENT_OVERHEAD_BYTES = 100;
 
     /** Changed only by {@code TaskLifecycle}. The state is unspecified if the row is absent. */
     public MutableTaskRecord record = new MutableTaskRecord();
 
-    /** Null only if the task has no body, or if its body row is confirmed in the store. */
-    public @Nullable TaskBody body;
+    /** An encoded {@code TaskBody}. Null only if the task has none, or if its body row is confirmed in the store. */
+    public byte @Nullable [] body;
 
     /** Whether the task is near the front of its queue and of its key. */
     public boolean isInIndexWindow = true;
@@ -75,18 +73,23 @@ public final class TaskRow extends Row {
 
     private @Nullable List<ReadWaiter> bodyWaiters;
 
-    public TaskRow(ShardStorage storage, ByteString key) {
-        super(storage, key);
+    public TaskRow(ShardStorage storage, RowDigest digest) {
+        super(storage, digest);
+    }
+
+    @Override
+    protected byte getTable() {
+        return RowKeys.TASK;
     }
 
     /** Returns whether the task's row is not in memory, and {@code pointer} has a copy of its record. */
-    public static boolean canRestore(ShardStorage storage, TaskPointer pointer) {
-        return RecordCopies.hasCopy(pointer) && storage.rows.findRow(pointer.getTaskRow()) == null;
+    public static boolean canRestore(ShardStorage storage, IndexEntry pointer) {
+        return RecordCopies.hasCopy(pointer) && storage.rows.findRow(RowKeys.TASK, pointer.taskRow()) == null;
     }
 
     /** Adds a task's row that is not in memory, from a copy of its stored record. The caller pins it at once. */
-    public static TaskRow restoreRow(ShardStorage storage, ByteString key, TaskRecord storedRecord) {
-        var task = new TaskRow(storage, key);
+    public static TaskRow restoreRow(ShardStorage storage, RowDigest digest, TaskRecord storedRecord) {
+        var task = new TaskRow(storage, digest);
         task.setStoredRecord(storedRecord);
         storage.rows.addLoadedRow(task);
         return task;
@@ -104,7 +107,7 @@ public final class TaskRow extends Row {
     }
 
     public boolean hasOrderingKey() {
-        return !record.keyRow.isEmpty();
+        return record.keyRow != null;
     }
 
     /** Returns whether the task awaits its {@code scheduleAt} or {@code runAt}, and no shard time. */
@@ -141,34 +144,33 @@ public final class TaskRow extends Row {
     }
 
     /** Returns only the fields of {@link #getPointer} that order an index, without reading the task's keys and history. */
-    public TaskPointer getIndexPosition() {
-        return TaskPointer.newBuilder().setTaskId(getIndexId()).build();
+    public IndexEntry getIndexPosition() {
+        return IndexEntry.createPosition(0, getIndexId());
     }
 
-    public TaskPointer getPointer() {
+    public IndexEntry getPointer() {
         return createPointer(0, ByteString.EMPTY);
     }
 
     /** The task is ready or a successor. */
-    TaskPointer getPointerWithCopy() {
+    IndexEntry getPointerWithCopy() {
         return createPointer(0, RecordCopies.createCopy(record, storage.resources.rowEncoder));
     }
 
-    public TaskPointer getTimerPointer() {
+    public IndexEntry getTimerPointer() {
         return createPointer(hasWallTimer() ? getWallDueMillis() : record.deadlineMillis, ByteString.EMPTY);
     }
 
     /** Returns the latest attempt's receipt for this tenure. */
-    public String formatReceipt() {
+    public Receipt createReceipt() {
         return new Receipt(
-                        storage.getShardId(),
-                        storage.tenure.getTenureEpoch(),
-                        key,
-                        record.taskId,
-                        record.attempt,
-                        record.leaseSecret,
-                        storage.historyId)
-                .format();
+                storage.getShardId(),
+                storage.tenure.getTenureEpoch(),
+                digest,
+                record.taskId,
+                record.attempt,
+                record.leaseSecret,
+                storage.historyId);
     }
 
     /** Returns the memory that using the body takes: it is read and parsed, and then copied to a commit or a response. */
@@ -186,12 +188,8 @@ public final class TaskRow extends Row {
 
     /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
     public int getRecordKibibytes() {
-        int charCount = record.taskKey.length() + record.orderingKey.length();
+        int charCount = record.taskKey.length + record.orderingKey.length + record.history.countCharacters();
         int eventCount = record.history.size();
-        for (int index = 0; index < eventCount; index++) {
-            TaskEvent event = record.history.get(index);
-            charCount += event.getDetail().length() + event.getActor().length();
-        }
         int continuationCount = record.continuations.size();
         for (int index = 0; index < continuationCount; index++)
             charCount += record.continuations.get(index).getQueue().length();
@@ -199,8 +197,8 @@ public final class TaskRow extends Row {
     }
 
     /** Returns the heap size of the row of {@code pointer}, without its body. */
-    public static int estimateBytes(TaskPointer pointer) {
-        return OVERHEAD_BYTES + ((1 + pointer.getRecordKibibytes()) << 10);
+    public static int estimateBytes(IndexEntry pointer) {
+        return OVERHEAD_BYTES + ((1 + pointer.recordKibibytes()) << 10);
     }
 
     /**
@@ -232,7 +230,7 @@ public final class TaskRow extends Row {
         bodyWaiters = null;
         if (body == null && Arrays.equals(bodyKey, getPayloadKey())) {
             checkState(value != null, "missing body: shard=%s, taskId=%s", storage.getShardId(), record.taskId);
-            body = RowValues.parseValue(TaskBody.parser(), requireNonNull(value));
+            body = value;
         }
         waiting.forEach(ReadWaiter::endWait);
         storage.rows.unpin(this);
@@ -260,55 +258,54 @@ public final class TaskRow extends Row {
         RowEncoder encoder = storage.resources.rowEncoder;
         byte[] detachedBodyKey = getDetachedBodyKey();
         boolean hasNewBody = moveRow(mutations, storedDetachedBodyKey, detachedBodyKey);
-        if (hasNewBody) encoder.putRow(mutations, requireNonNull(detachedBodyKey), requireNonNull(body)::writeTo);
+        if (hasNewBody) mutations.put(requireNonNull(detachedBodyKey), requireNonNull(body), Mutations.NEVER_EXPIRES);
         storedDetachedBodyKey = detachedBodyKey;
 
         byte[] bodyKey = getBodyKey();
         if (moveRow(mutations, storedBodyKey, bodyKey) || (hasNewBody && bodyKey != null)) {
-            TaskBody value = detachedBodyKey == null ? requireNonNull(body) : TaskBody.getDefaultInstance();
-            encoder.putRow(mutations, requireNonNull(bodyKey), value::writeTo);
+            byte[] value = detachedBodyKey == null ? requireNonNull(body) : EMPTY_BODY;
+            mutations.put(requireNonNull(bodyKey), value, Mutations.NEVER_EXPIRES);
         }
         storedBodyKey = bodyKey;
 
         byte[] stateKey = getStateKey();
         boolean isReady = getState() == TaskState.READY;
         if (moveRow(mutations, storedStateKey, stateKey) || hasNewBody || (isReady && isStoredRecordCopyable)) {
-            encoder.putRow(
-                    mutations, requireNonNull(stateKey), (isReady ? getPointerWithCopy() : getPointer())::writeTo);
+            putEntry(mutations, requireNonNull(stateKey), isReady ? getPointerWithCopy() : getPointer());
         }
         storedStateKey = stateKey;
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
 
         byte[] successorKey = getSuccessorKey();
         if (moveRow(mutations, storedSuccessorKey, successorKey))
-            encoder.putRow(mutations, requireNonNull(successorKey), getPointerWithCopy()::writeTo);
+            putEntry(mutations, requireNonNull(successorKey), getPointerWithCopy());
         storedSuccessorKey = successorKey;
 
         byte[] timerKey = getTimerKey();
         if (moveRow(mutations, storedTimerKey, timerKey))
-            encoder.putRow(mutations, requireNonNull(timerKey), getTimerPointer()::writeTo);
+            putEntry(mutations, requireNonNull(timerKey), getTimerPointer());
         storedTimerKey = timerKey;
 
         long expiresAtMillis =
                 isRetired() ? ArchivedKeys.toFinalExpiry(record.deadlineMillis) : Mutations.NEVER_EXPIRES;
-        storedBytes = encoder.putRow(
-                mutations, key.toByteArray(), output -> TaskRecords.writeRecord(record, output), expiresAtMillis);
+        TaskRecords.writeRecord(record, encoder.beginValue());
+        storedBytes = encoder.putValue(mutations, encodeKey(), expiresAtMillis);
+    }
+
+    private void putEntry(Mutations.Builder mutations, byte[] key, IndexEntry entry) {
+        entry.writeTo(storage.resources.rowEncoder.beginValue());
+        storage.resources.rowEncoder.putValue(mutations, key, Mutations.NEVER_EXPIRES);
     }
 
     @Override
     public int estimateBytes() {
-        return OVERHEAD_BYTES
-                + 2 * storedBytes
-                + (body == null ? 0 : record.bodyBytes + HeapSizes.MAP_ENTRY_OVERHEAD_BYTES * body.getHeadersCount());
+        return OVERHEAD_BYTES + 2 * storedBytes + (body == null ? 0 : body.length);
     }
 
     @Override
     public int countVariableBytes() {
-        // A pointer may have a copy of the keys, and a character takes up to 3 bytes.
-        int byteCount = 2 * 3 * (record.taskKey.length() + record.orderingKey.length());
-        for (int index = 0; index < record.history.size(); index++)
-            byteCount +=
-                    CodedOutputStream.computeMessageSize(TaskRecord.HISTORY_FIELD_NUMBER, record.history.get(index));
+        // A pointer may have a copy of the keys.
+        int byteCount = 2 * (record.taskKey.length + record.orderingKey.length) + record.history.countEncodedBytes();
         for (int index = 0; index < record.continuations.size(); index++)
             byteCount += CodedOutputStream.computeMessageSize(
                     TaskRecord.CONTINUATIONS_FIELD_NUMBER, record.continuations.get(index));
@@ -340,16 +337,10 @@ public final class TaskRow extends Row {
         return state == TaskState.COMPLETED || state == TaskState.CANCELLED;
     }
 
-    private TaskPointer createPointer(long dueMillis, ByteString recordCopy) {
-        return TaskPointer.newBuilder()
-                .setTaskRow(key)
-                .setTaskId(getIndexId())
-                .setBodyBytes(record.bodyBytes)
-                .setRecordKibibytes(getRecordKibibytes())
-                .setDueMillis(dueMillis)
-                .setReadyMillis(getState() == TaskState.READY ? record.deadlineMillis : 0)
-                .setRecord(recordCopy)
-                .build();
+    private IndexEntry createPointer(long dueMillis, ByteString recordCopy) {
+        long readyMillis = getState() == TaskState.READY ? record.deadlineMillis : 0;
+        return new IndexEntry(
+                digest, getIndexId(), record.bodyBytes, getRecordKibibytes(), dueMillis, readyMillis, recordCopy);
     }
 
     /** Deletes the old row of a derived row whose key has changed. Returns whether {@code newKey} must be put. */
@@ -389,7 +380,7 @@ public final class TaskRow extends Row {
     }
 
     private byte @Nullable [] getSuccessorKey() {
-        return record.isSuccessor ? RowKeys.forSuccessor(record.keyRow, record.taskId) : null;
+        return record.isSuccessor ? RowKeys.forSuccessor(requireNonNull(record.keyRow), record.taskId) : null;
     }
 
     private byte @Nullable [] getTimerKey() {

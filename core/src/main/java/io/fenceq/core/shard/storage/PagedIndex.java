@@ -2,16 +2,12 @@ package io.fenceq.core.shard.storage;
 
 import static io.fenceq.core.common.Context.SECOND;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import io.fenceq.core.format.RowValues;
-import io.fenceq.core.proto.TaskPointer;
+import io.fenceq.core.format.IndexEntry;
 import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PagedIndex {
     private static final int MIN_PAGE_ROWS = 4;
-    private static final Comparator<TaskPointer> ORDER = (a, b) -> a.getDueMillis() == b.getDueMillis()
-            ? Long.compare(a.getTaskId(), b.getTaskId())
-            : Long.compare(a.getDueMillis(), b.getDueMillis());
-    private static final TaskPointer END = TaskPointer.newBuilder()
-            .setDueMillis(Long.MAX_VALUE)
-            .setTaskId(Long.MAX_VALUE)
-            .build();
+    private static final IndexEntry END = IndexEntry.createPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /**
      * The number of entries that a set of indexes may hold, beyond a minimal page each. Backlogs without workers never
@@ -47,18 +37,18 @@ public final class PagedIndex {
 
     /** A page read, and the changes at or above the cursor that its result may or may not include. */
     private static final class PageLoad {
-        final TreeMap<TaskPointer, Boolean> isPresentByEntry = new TreeMap<>(ORDER);
+        final TreeMap<IndexEntry, Boolean> isPresentByEntry = new TreeMap<>(IndexEntry::comparePositions);
         final List<Runnable> callbacks = new ArrayList<>();
         // Changes from here on were not recorded, so the page is valid only below it.
-        TaskPointer limit = END;
+        IndexEntry limit = END;
         boolean isVoid;
     }
 
     private final ShardStorage storage;
     private final Budget budget;
-    private final Function<TaskPointer, byte[]> toRowKey;
-    private final TreeSet<TaskPointer> window = new TreeSet<>(ORDER);
-    private TaskPointer cursor;
+    private final Function<IndexEntry, byte[]> toRowKey;
+    private final SortedEntries window = new SortedEntries();
+    private IndexEntry cursor;
     // The last commit that changes the index at or above the cursor. A page read must include it.
     private long unpagedWriteSequence;
     private int pageRows;
@@ -72,13 +62,13 @@ public final class PagedIndex {
     public PagedIndex(
             ShardStorage storage,
             Budget budget,
-            Function<TaskPointer, byte[]> toRowKey,
+            Function<IndexEntry, byte[]> toRowKey,
             long afterTaskId,
             boolean isEmpty) {
         this.storage = storage;
         this.budget = budget;
         this.toRowKey = toRowKey;
-        cursor = isEmpty ? END : TaskPointer.newBuilder().setTaskId(afterTaskId).build();
+        cursor = isEmpty ? END : IndexEntry.createPosition(0, afterTaskId);
         pageRows = getMinPageRows();
     }
 
@@ -88,22 +78,24 @@ public final class PagedIndex {
     }
 
     /** Starts an empty window with the first entries of the index, in order. */
-    public void restoreFirstEntries(List<TaskPointer> entries) {
+    public void restoreFirstEntries(List<IndexEntry> entries) {
         if (entries.isEmpty()) return;
         if (load != null) load.isVoid = true;
-        window.addAll(entries);
+        entries.forEach(window::add);
         budget.remainingEntries -= entries.size();
-        if (!isComplete()) cursor = getPositionAfter(window.last());
+        if (!isComplete()) cursor = getPositionAfter(window.getLast());
     }
 
     /** Returns up to {@code maxCount} first entries, from the window only. */
-    public Iterable<TaskPointer> peekFirst(int maxCount) {
-        return Iterables.limit(window, maxCount);
+    public List<IndexEntry> peekFirst(int maxCount) {
+        List<IndexEntry> entries = new ArrayList<>(Math.min(maxCount, window.size()));
+        while (entries.size() < Math.min(maxCount, window.size())) entries.add(window.get(entries.size()));
+        return entries;
     }
 
     /** Returns whether the window holds all entries. */
     public boolean isComplete() {
-        return cursor.getTaskId() == END.getTaskId();
+        return cursor.taskId() == END.taskId();
     }
 
     public boolean isEmpty() {
@@ -111,20 +103,20 @@ public final class PagedIndex {
     }
 
     /** Returns the first entry, or null if the index is empty or needs {@link #loadPage}. */
-    public @Nullable TaskPointer peekFirst() {
-        return window.isEmpty() ? null : window.first();
+    public @Nullable IndexEntry peekFirst() {
+        return window.isEmpty() ? null : window.get(0);
     }
 
     /** Returns a lower bound on the entries that are not taken, of an index that is ordered by task ID alone. */
     public long getMinTaskId() {
-        return (window.isEmpty() ? cursor : window.first()).getTaskId();
+        return (window.isEmpty() ? cursor : window.get(0)).taskId();
     }
 
     /** Takes the first entry out of the window. The caller adds it again unless its task leaves the index. */
-    public @Nullable TaskPointer takeFirst() {
-        TaskPointer first = window.pollFirst();
-        if (first != null) recordRemoval();
-        return first;
+    public @Nullable IndexEntry takeFirst() {
+        if (window.isEmpty()) return null;
+        recordRemoval();
+        return window.removeFirst();
     }
 
     /** Returns whether the window is running low and the next page has not been requested. */
@@ -133,24 +125,23 @@ public final class PagedIndex {
     }
 
     /** Returns whether the entry is in the window. */
-    public boolean add(TaskPointer entry) {
-        if (ORDER.compare(entry, cursor) >= 0) {
+    public boolean add(IndexEntry entry) {
+        if (IndexEntry.comparePositions(entry, cursor) >= 0) {
             recordUnpagedChange(entry, true);
             return false;
         }
         if (window.add(entry)) budget.remainingEntries--;
         if (window.size() > 2 * getMaxPageRows()) {
-            cursor = window.last();
-            window.remove(cursor);
+            cursor = window.removeLast();
             budget.remainingEntries++;
             unpagedWriteSequence = storage.tenure.getOpenSequence();
             if (load != null) load.isVoid = true;
         }
-        return ORDER.compare(entry, cursor) < 0;
+        return IndexEntry.comparePositions(entry, cursor) < 0;
     }
 
-    public void remove(TaskPointer entry) {
-        if (ORDER.compare(entry, cursor) >= 0) recordUnpagedChange(entry, false);
+    public void remove(IndexEntry entry) {
+        if (IndexEntry.comparePositions(entry, cursor) >= 0) recordUnpagedChange(entry, false);
         else if (window.remove(entry)) recordRemoval();
     }
 
@@ -186,9 +177,9 @@ public final class PagedIndex {
         lastRemovalSecond = second;
     }
 
-    private void recordUnpagedChange(TaskPointer entry, boolean isPresent) {
+    private void recordUnpagedChange(IndexEntry entry, boolean isPresent) {
         unpagedWriteSequence = storage.tenure.getOpenSequence();
-        if (load == null || ORDER.compare(entry, load.limit) >= 0) return;
+        if (load == null || IndexEntry.comparePositions(entry, load.limit) >= 0) return;
         // put alone would keep the key of an earlier removal, which has only the fields that order the index.
         load.isPresentByEntry.remove(entry);
         load.isPresentByEntry.put(entry, isPresent);
@@ -208,21 +199,21 @@ public final class PagedIndex {
     }
 
     private void mergePage(PageLoad pageLoad, ReadResult.Rows page) {
-        TreeMap<TaskPointer, Boolean> isPresentByEntry = pageLoad.isPresentByEntry;
-        TaskPointer last = cursor;
+        TreeMap<IndexEntry, Boolean> isPresentByEntry = pageLoad.isPresentByEntry;
+        IndexEntry last = cursor;
         for (ReadResult.Row row : page.rows()) {
-            last = RowValues.parseValue(TaskPointer.parser(), row.value());
+            last = IndexEntry.parseEntry(row.value());
             isPresentByEntry.putIfAbsent(last, true);
         }
-        TaskPointer pageEnd = page.hasMore() ? getPositionAfter(last) : END;
-        cursor = ORDER.compare(pageEnd, pageLoad.limit) < 0 ? pageEnd : pageLoad.limit;
+        IndexEntry pageEnd = page.hasMore() ? getPositionAfter(last) : END;
+        cursor = IndexEntry.comparePositions(pageEnd, pageLoad.limit) < 0 ? pageEnd : pageLoad.limit;
         isPresentByEntry.headMap(cursor).forEach((entry, isPresent) -> {
             if (isPresent && window.add(entry)) budget.remainingEntries--;
         });
     }
 
-    private static TaskPointer getPositionAfter(TaskPointer entry) {
-        return entry.toBuilder().setTaskId(entry.getTaskId() + 1).build();
+    private static IndexEntry getPositionAfter(IndexEntry entry) {
+        return IndexEntry.createPosition(entry.dueMillis(), entry.taskId() + 1);
     }
 
     private int getMinPageRows() {

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Row {
     protected final ShardStorage storage;
-    public final ByteString key;
+    private final ByteString key;
 
     private boolean isLoaded;
-    private @Nullable List<ReadWaiter> waiters;
+    // Nearly every read has one waiter. Invariant: the list is null or empty if firstWaiter is null.
+    private @Nullable ReadWaiter firstWaiter;
+    private @Nullable List<ReadWaiter> furtherWaiters;
 
     /** Cancels the reads that load this row. Null unless they are pending. */
     public @Nullable Runnable cancelLoad;
@@ -33,6 +35,7 @@ public abstract class Row {
     Row newer;
 
     int cachedBytes;
+    boolean isUncounted;
 
     /** The part of {@link #countVariableBytes} that the open batch has counted. */
     int countedBytes;
@@ -40,6 +43,14 @@ public abstract class Row {
     public Row(ShardStorage storage, ByteString key) {
         this.storage = storage;
         this.key = key;
+    }
+
+    public ByteString getKey() {
+        return key;
+    }
+
+    protected byte[] encodeKey() {
+        return key.toByteArray();
     }
 
     /** Sets the state from the stored value. A new row is absent. */
@@ -78,22 +89,31 @@ public abstract class Row {
     /** Makes {@code waiter} wait until the row is loaded. */
     public final void awaitLoad(ReadWaiter waiter) {
         if (isLoaded) return;
-        if (waiters == null) waiters = new ArrayList<>(1);
-        waiters.add(waiter);
+        if (firstWaiter == null) {
+            firstWaiter = waiter;
+        } else {
+            if (furtherWaiters == null) furtherWaiters = new ArrayList<>(1);
+            furtherWaiters.add(waiter);
+        }
         waiter.beginWait();
     }
 
     /** Undoes {@link #awaitLoad}, and any other wait for a part of this row, without resuming {@code waiter}. */
     public void removeWaiter(ReadWaiter waiter) {
-        if (waiters != null) waiters.remove(waiter);
+        if (waiter.equals(firstWaiter))
+            firstWaiter = furtherWaiters == null || furtherWaiters.isEmpty() ? null : furtherWaiters.remove(0);
+        else if (furtherWaiters != null) furtherWaiters.remove(waiter);
     }
 
     /** Declares that the row has its stored state, and resumes its waiters. */
     public final void markLoaded() {
         isLoaded = true;
         cancelLoad = null;
-        List<ReadWaiter> resumedWaiters = waiters;
-        waiters = null;
-        if (resumedWaiters != null) resumedWaiters.forEach(ReadWaiter::endWait);
+        ReadWaiter first = firstWaiter;
+        List<ReadWaiter> further = furtherWaiters;
+        firstWaiter = null;
+        furtherWaiters = null;
+        if (first != null) first.endWait();
+        if (further != null) further.forEach(ReadWaiter::endWait);
     }
 }

@@ -2,7 +2,10 @@ package io.fenceq.core.shard.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +20,11 @@ public final class RowCache {
 
     private final ShardStorage storage;
     private final CacheBudget budget;
+    private final RowTable tasks;
+    private final RowTable orderingKeys;
+    /** The rows of all other tables. */
     private final Map<ByteString, Row> rowsByKey = new HashMap<>();
+
     private final List<Row> uncountedRows = new ArrayList<>();
     private List<Row> changedRows = new ArrayList<>();
     private boolean isClosed;
@@ -25,16 +32,31 @@ public final class RowCache {
     RowCache(ShardStorage storage, CacheBudget budget) {
         this.storage = storage;
         this.budget = budget;
+        tasks = new RowTable(storage.tenure.getOwnerId());
+        orderingKeys = new RowTable(storage.tenure.getOwnerId());
     }
 
     /** Returns the row, pinned for the caller. Starts to read it if it is not in memory. */
     @SuppressWarnings("unchecked") // A key's table determines the type of its row.
-    public <R extends Row> R acquireRow(
-            ByteString key, int expectedKibibytes, BiFunction<ShardStorage, ByteString, R> factory) {
+    public <R extends Row> R acquireRow(ByteString key, BiFunction<ShardStorage, ByteString, R> factory) {
         Row row = rowsByKey.get(key);
         if (row == null) {
             row = factory.apply(storage, key);
             rowsByKey.put(key, row);
+            loadRow(row, EXPECTED_ROW_BYTES);
+        }
+        pin(row);
+        return (R) row;
+    }
+
+    /** Like {@link #acquireRow(ByteString, BiFunction)}, for {@link RowKeys#TASK} or {@link RowKeys#KEY}. */
+    @SuppressWarnings("unchecked") // A table determines the type of its rows.
+    public <R extends DigestRow> R acquireRow(
+            byte table, RowDigest digest, int expectedKibibytes, BiFunction<ShardStorage, RowDigest, R> factory) {
+        DigestRow row = getTable(table).find(digest);
+        if (row == null) {
+            row = factory.apply(storage, digest);
+            getTable(table).add(row);
             loadRow(row, EXPECTED_ROW_BYTES + (expectedKibibytes << 10));
         }
         pin(row);
@@ -42,21 +64,28 @@ public final class RowCache {
     }
 
     /** Returns null if the row is not in memory. It neither reads nor pins the row. */
-    public @Nullable Row findRow(ByteString key) {
-        return rowsByKey.get(key);
+    public @Nullable Row findRow(byte table, RowDigest digest) {
+        return getTable(table).find(digest);
     }
 
     /** Adds a row that is not in memory, and whose stored state is known without a read. The caller pins it at once. */
-    public void addLoadedRow(Row row) {
+    public void addLoadedRow(DigestRow row) {
         row.markLoaded();
-        rowsByKey.put(row.key, row);
+        getTable(row.getTable()).add(row);
     }
 
     /** Returns a row that the running operation has required. */
-    public <R extends Row> R getLoadedRow(ByteString key, Class<R> type) {
-        Row row = rowsByKey.get(key);
-        checkState(row != null && row.isLoaded() && row.pinCount > 0, "a %s was used without being required", type);
-        return type.cast(row);
+    public Row getLoadedRow(byte table, RowDigest digest) {
+        Row row = findRow(table, digest);
+        checkState(
+                row != null && row.isLoaded() && row.pinCount > 0,
+                "the row of digest=%s was used without being required",
+                digest);
+        return row;
+    }
+
+    private RowTable getTable(byte table) {
+        return table == RowKeys.TASK ? tasks : orderingKeys;
     }
 
     public void pin(Row row) {
@@ -79,12 +108,14 @@ public final class RowCache {
 
     public void evict(Row row) {
         budget.remove(row);
-        rowsByKey.remove(row.key);
+        if (row instanceof DigestRow digestRow) getTable(digestRow.getTable()).remove(digestRow);
+        else rowsByKey.remove(row.getKey());
         row.onEvicted();
     }
 
     void markChanged(Row row) {
-        uncountedRows.add(row);
+        if (!row.isUncounted) uncountedRows.add(row);
+        row.isUncounted = true;
         if (row.writeSequence == storage.tenure.getOpenSequence()) return;
         row.writeSequence = storage.tenure.getOpenSequence();
         row.countedBytes = 0;
@@ -102,6 +133,7 @@ public final class RowCache {
         int addedBytes = 0;
         for (int index = 0; index < uncountedRows.size(); index++) {
             Row row = uncountedRows.get(index);
+            row.isUncounted = false;
             addedBytes -= row.countedBytes;
             row.countedBytes = row.countVariableBytes();
             addedBytes += row.countedBytes;
@@ -111,16 +143,18 @@ public final class RowCache {
     }
 
     public void encodeChanges(Mutations.Builder mutations) {
+        for (Row row : uncountedRows) row.isUncounted = false;
         uncountedRows.clear();
         if (changedRows.isEmpty()) return;
         for (Row row : changedRows) row.encodeChanges(mutations);
-        changedRows = new ArrayList<>();
+        changedRows = new ArrayList<>(changedRows.size());
     }
 
     /** Releases the memory of all rows. Decided changes are still encoded. */
     public void close() {
         isClosed = true;
-        for (Row row : List.copyOf(rowsByKey.values())) evict(row);
+        for (Row row : Iterables.concat(List.copyOf(rowsByKey.values()), tasks.listRows(), orderingKeys.listRows()))
+            evict(row);
     }
 
     /** Resumes the operations that wait for {@code row}, and releases the pin of its read. */
@@ -131,7 +165,7 @@ public final class RowCache {
 
     private void loadRow(Row row, int expectedBytes) {
         pin(row);
-        row.cancelLoad = storage.reader.readRow(row.key.toByteArray(), expectedBytes, value -> {
+        row.cancelLoad = storage.reader.readRow(row.encodeKey(), expectedBytes, value -> {
             if (value != null) row.decode(value);
             finishLoad(row);
         });

@@ -4,6 +4,7 @@ import static io.fenceq.core.common.Context.CATALOG_SHARD;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.primitives.Longs;
+import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.LabelCopies;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
@@ -142,7 +143,7 @@ final class PartitionReconciler {
         shard.operations.execute(new Operation(shard.operations) {
             @Override
             public void run() {
-                TaskRow task = requireTask(IndexPages.parsePointer(indexRow).getTaskRow());
+                TaskRow task = requireTask(IndexPages.parsePointer(indexRow).taskRow());
                 if (isWaiting()) return;
                 if (task.record.getOriginQueueId() == queueId) {
                     if (!shard.lifecycle.requireKeyRelease(this, task)) return;
@@ -163,6 +164,6 @@ final class PartitionReconciler {
         ShardRequest request = ShardRequest.newBuilder()
                 .setSyncPartition(SyncPartition.newBuilder().setQueue(queue).setStoresLabels(storesLabels))
                 .build();
-        shard.operations.execute(new SyncPartitionOperation(shard, request, response -> onSynchronized.run()));
+        shard.operations.execute(new SyncPartitionOperation(shard, ShardCall.createInternal(request, onSynchronized)));
     }
 }

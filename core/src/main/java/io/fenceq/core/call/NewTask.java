@@ -1,0 +1,43 @@
+package io.fenceq.core.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
+
+/** One task of an enqueue, in the form in which its row keeps it. */
+public final class NewTask {
+    /** In UTF-8, like {@link #orderingKey}. */
+    public final byte[] taskKey;
+    /** Empty if the task has none. */
+    public final byte[] orderingKey;
+    /** An encoded {@code TaskBody}, which begins with the payload's field. */
+    public final byte[] body;
+
+    public final int payloadOffset;
+    public final int payloadLength;
+    /** The fields of the request that few tasks have: delays and deduplication. */
+    public final EnqueueTaskRequest options;
+
+    // From the envelope, which can follow the task in the encoding.
+    public long queueId;
+    public int callId;
+
+    NewTask(
+            byte[] taskKey,
+            byte[] orderingKey,
+            byte[] body,
+            int payloadOffset,
+            int payloadLength,
+            EnqueueTaskRequest options) {
+        this.taskKey = taskKey;
+        this.orderingKey = orderingKey;
+        this.body = body;
+        this.payloadOffset = payloadOffset;
+        this.payloadLength = payloadLength;
+        this.options = options;
+    }
+
+    public String getTaskKey() {
+        return new String(taskKey, UTF_8);
+    }
+}

@@ -1,0 +1,112 @@
+package io.fenceq.core.shard;
+
+import static io.fenceq.core.common.Context.MILLISECOND;
+
+import io.fenceq.core.format.IndexEntry;
+import io.fenceq.core.lease.CommitOutput;
+import io.fenceq.core.metrics.CoreMetrics.Latency;
+import io.fenceq.core.proto.HandOut;
+import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
+import io.fenceq.core.shard.partition.LeaseGrant;
+import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.partition.ReadyTasks;
+import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Passes an encoded attempt to its grant after the commit. If that has used up much of the lease, the lease starts again. */
+final class PendingHandOut implements CommitOutput.Recipient {
+    private static final int LEASE_FRACTION_FOR_COMMIT = 4;
+
+    private final Shard shard;
+    private final LeaseGrant grant;
+    private final @Nullable Permit permit;
+
+    // Pinned, because a restart of the lease changes them.
+    private final TaskRow task;
+    private final QueuePartition partition;
+    private final QueuePartition origin;
+
+    private final long taskId;
+    private final int attempt;
+    private final int bodyBytes;
+    private final long leaseMillis;
+    private final long readyTimeNanos;
+    private long leaseStartNanos;
+    private boolean hasAwaitedRestart;
+
+    /** {@code task} has just started an attempt, after it was taken from the ready index as {@code entry}. */
+    PendingHandOut(
+            Shard shard,
+            TaskRow task,
+            QueuePartition partition,
+            IndexEntry entry,
+            LeaseGrant grant,
+            @Nullable Permit permit) {
+        this.shard = shard;
+        this.task = task;
+        this.partition = partition;
+        this.grant = grant;
+        this.permit = permit;
+        origin = task.record.originQueueId == 0 ? partition : shard.partitions.getOriginPartition(task);
+        taskId = entry.taskId();
+        attempt = task.record.attempt;
+        bodyBytes = entry.bodyBytes();
+        leaseMillis = task.record.leaseMillis;
+        readyTimeNanos = ReadyTasks.toReadyTimeNanos(shard.storage, entry);
+        leaseStartNanos = shard.context.getNanos();
+        task.isHandOutPending = true;
+        shard.storage.rows.pin(task);
+        shard.storage.rows.pin(partition);
+        shard.storage.rows.pin(origin);
+    }
+
+    @Override
+    public void onCommitted(byte[] bytes, int offset, int length) {
+        long nowNanos = shard.context.getNanos();
+        boolean isLatestAttempt = task.record.attempt == attempt;
+        if (nowNanos - leaseStartNanos > leaseMillis * MILLISECOND / LEASE_FRACTION_FOR_COMMIT
+                && isLatestAttempt
+                && task.getState() == TaskState.LEASED) {
+            if (shard.isClosed()) {
+                task.isHandOutPending = false;
+                onAbandoned(true);
+                return;
+            }
+            shard.lifecycle.extendLease(task, leaseMillis);
+            shard.tenure.sealBatchIfFull();
+            // Only once, because every commit of a slow store can take that long.
+            if (!hasAwaitedRestart) {
+                hasAwaitedRestart = true;
+                leaseStartNanos = nowNanos;
+                shard.tenure.beginOutput().writeRawBytes(bytes, offset, length);
+                shard.tenure.sendAfterCommit(this);
+                return;
+            }
+        }
+        if (isLatestAttempt) task.isHandOutPending = false;
+        task.releaseBodyIfLeased(taskId, attempt);
+        shard.storage.rows.unpin(task);
+        shard.storage.rows.unpin(partition);
+        shard.storage.rows.unpin(origin);
+        shard.context.metrics.recordLatency(Latency.DISPATCH, Math.max(0, nowNanos - readyTimeNanos));
+        if (permit != null) permit.end(true);
+        FieldWriter output = grant.beginHandOut();
+        int lengthOffset = output.beginDelimitedMessage();
+        output.writeVarint(HandOut.PULL_ID_FIELD_NUMBER, grant.getPull().getPullId());
+        output.writeVarint(HandOut.SHARD_FIELD_NUMBER, shard.getId());
+        output.writeVarint(HandOut.TENURE_EPOCH_FIELD_NUMBER, shard.tenure.getTenureEpoch());
+        output.writeVarint(HandOut.WAITED_NANOS_FIELD_NUMBER, leaseStartNanos - grant.getArrivalNanos());
+        output.writePresentBytes(HandOut.TASK_FIELD_NUMBER, bytes, offset, length);
+        output.endMessage(lengthOffset);
+        grant.onHandOut(bodyBytes);
+    }
+
+    /** The shard is closed, so its rows need no unpinning. */
+    @Override
+    public void onAbandoned(boolean wasSent) {
+        if (permit != null) permit.end(true);
+        grant.onCreditReturned(bodyBytes, wasSent);
+    }
+}

@@ -1,0 +1,26 @@
+package io.fenceq.core.shard.storage;
+
+import com.google.protobuf.ByteString;
+import io.fenceq.core.format.RowDigest;
+
+/** The row of a task or an ordering key. Its key is a table byte and a digest, by which a {@link RowTable} finds it. */
+public abstract class DigestRow extends Row {
+    public final RowDigest digest;
+
+    protected DigestRow(ShardStorage storage, RowDigest digest) {
+        super(storage, ByteString.EMPTY);
+        this.digest = digest;
+    }
+
+    protected abstract byte getTable();
+
+    @Override
+    public final ByteString getKey() {
+        return digest.toRowKey(getTable());
+    }
+
+    @Override
+    protected final byte[] encodeKey() {
+        return digest.toKeyBytes(getTable());
+    }
+}

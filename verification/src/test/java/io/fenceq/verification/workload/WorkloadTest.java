@@ -23,7 +23,7 @@ class WorkloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"reference", "shared-group", "peer", "scale", "hot-key", "one-partition"})
+    @ValueSource(strings = {"reference", "shared-group", "peer", "peer-wide", "scale", "hot-key", "one-partition"})
     void readsBundledWorkload(String name) throws IOException {
         assertEquals(name, readBundledWorkload(name, Map.of()).name());
     }

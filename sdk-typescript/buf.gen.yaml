@@ -24,6 +24,7 @@ managed:
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.RepairTaskRequest.max_successor_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Partition.read_watermark }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Partition.ack_watermark }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.EndReplayRequest.backup_version }
 plugins:
   - local: protoc-gen-ts_proto
     out: src/generated

@@ -2,7 +2,6 @@ package io.fenceq.cli.backup;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
-import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
@@ -150,7 +149,7 @@ public final class DataLossWriter {
                             new WriteOperation.Commit(shard, lease.owner(), lease.epoch(), ++sequence, 0, rows.build()),
                             WriteResult.Committed.class);
                 }
-                fromKey = RangeScanner.getNextPageKey(page);
+                fromKey = RowKeys.getNextPageKey(page);
             }
         }
     }

@@ -5,11 +5,13 @@ import com.google.protobuf.ByteString;
 import io.fenceq.protocol.ContentDigest;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ArchivedKeys;
+import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a shard's rows. A key is a table byte followed by big-endian numbers, a name or a digest.
@@ -232,6 +234,13 @@ public final class RowKeys {
     /** Returns the lowest key above {@code key}. */
     public static byte[] getNextKey(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);
+    }
+
+    /** Returns the key at which the scan continues, or null after its last page. */
+    public static byte @Nullable [] getNextPageKey(ReadResult.Rows page) {
+        return page.hasMore()
+                ? getNextKey(page.rows().get(page.rows().size() - 1).key())
+                : null;
     }
 
     /** Returns the lowest key above all keys that start with {@code prefix}, whose last byte is not 0xff. */

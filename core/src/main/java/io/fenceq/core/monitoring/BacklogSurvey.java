@@ -9,6 +9,7 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.partition.EvictedBacklog;
 import io.fenceq.core.shard.partition.EvictedQueues;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.partition.WaitingAgeReader;
 import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -8,7 +8,6 @@ import io.fenceq.core.shard.deadline.TaskDeadlines;
 import io.fenceq.core.shard.operation.IndexPages;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.TaskRow;
-import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
 import java.util.HashSet;
@@ -164,7 +163,7 @@ final class LeaseScanner {
                 if (pass.notifiesAllSessions || pass.sessionIds.contains(task.record.sessionId))
                     LeaseNotices.sendNotice(shard, task);
             }
-            byte[] nextKey = RangeScanner.getNextPageKey(page);
+            byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey == null) pass.finish();
             else pass.scanPage(nextKey);
         }

@@ -3,7 +3,6 @@ package io.fenceq.core.shard;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.TaskRow;
-import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ReadResult;
 import java.util.List;
@@ -33,7 +32,7 @@ final class TimerMigration extends Operation {
                 requireTasks(page).stream().filter(TimerMigration::awaitsRunAt).toList();
         if (isWaiting() || !requireKeys(tasks)) return;
         for (TaskRow task : tasks) shard.lifecycle.endDelay(this, task);
-        byte[] nextKey = RangeScanner.getNextPageKey(page);
+        byte[] nextKey = RowKeys.getNextPageKey(page);
         if (nextKey != null) {
             shard.operations.execute(new TimerMigration(shard, nextKey));
         } else {

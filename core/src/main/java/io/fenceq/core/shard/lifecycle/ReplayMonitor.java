@@ -8,7 +8,6 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.QueueDescriptor;
-import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.store.ReadResult;
 import java.util.List;
 import org.slf4j.Logger;
@@ -74,7 +73,7 @@ public final class ReplayMonitor {
                     return;
                 }
             }
-            byte[] nextKey = RangeScanner.getNextPageKey(page);
+            byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey == null) {
                 recordEnd();
             } else {

@@ -18,7 +18,6 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
-import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.OrderingKeyMatch;
 import io.fenceq.protocol.v1.Response;
@@ -180,7 +179,7 @@ final class SearchOperation extends RequestOperation {
                     probeQueue(RowValues.parseValue(QueueDescriptor.parser(), row.value()));
                 }
             }
-            nextScanKey = RangeScanner.getNextPageKey(page);
+            nextScanKey = RowKeys.getNextPageKey(page);
             endWait();
         });
     }

@@ -3,7 +3,6 @@ package io.fenceq.core.shard.storage;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.store.ReadResult;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Visits every row of a key range, one page of {@code maxPageRows} at a time. */
 public record RangeScanner(PageReader reader, int maxPageRows) {
@@ -18,16 +17,9 @@ public record RangeScanner(PageReader reader, int maxPageRows) {
     public void scanRange(byte[] fromKey, byte[] toKey, Consumer<ReadResult.Row> visitor, Runnable onEnd) {
         reader.scanRows(fromKey, toKey, maxPageRows, page -> {
             page.rows().forEach(visitor);
-            byte[] nextKey = getNextPageKey(page);
+            byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey == null) onEnd.run();
             else scanRange(nextKey, toKey, visitor, onEnd);
         });
-    }
-
-    /** Returns the key at which the scan continues, or null after its last page. */
-    public static byte @Nullable [] getNextPageKey(ReadResult.Rows page) {
-        return page.hasMore()
-                ? RowKeys.getNextKey(page.rows().get(page.rows().size() - 1).key())
-                : null;
     }
 }

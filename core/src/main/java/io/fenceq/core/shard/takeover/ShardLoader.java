@@ -10,7 +10,6 @@ import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.partition.QueuePartition;
-import io.fenceq.core.shard.storage.RangeScanner;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadResult;
@@ -71,7 +70,7 @@ public final class ShardLoader {
                     return;
                 }
             }
-            byte[] nextKey = RangeScanner.getNextPageKey(page);
+            byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey != null) {
                 // A partition that is added to the index can be evicted only after its commit.
                 if (nextKey[0] == RowKeys.PARTITION) shard.tenure.afterCommit(() -> scanPage(nextKey));
@@ -106,7 +105,7 @@ public final class ShardLoader {
                                     PartitionTotals.parser(),
                                     page.rows().get(index).value()));
                 releaseMemory();
-                byte[] nextKey = RangeScanner.getNextPageKey(page);
+                byte[] nextKey = RowKeys.getNextPageKey(page);
                 if (nextKey == null) openShard();
                 else loadIndexPage(nextKey);
             }

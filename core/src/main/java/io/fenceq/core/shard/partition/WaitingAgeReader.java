@@ -1,4 +1,4 @@
-package io.fenceq.core.monitoring;
+package io.fenceq.core.shard.partition;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Reads from the store how long each partition's first waiting task has waited, so that no transition of a task needs to
  * track that. A pass over the partitions runs only after a survey, and has a bounded rate. See journal/held-task-age.md.
  */
-final class WaitingAgeReader {
+public final class WaitingAgeReader {
     private static final int MAX_BATCH_PARTITIONS = 64;
     private static final long BATCH_INTERVAL_NANOS = 250 * MILLISECOND;
 
@@ -41,26 +41,26 @@ final class WaitingAgeReader {
     private Map<PartitionKey, Entry> usedEntries = new LinkedHashMap<>();
     private @Nullable Runnable onBatchEnded;
 
-    WaitingAgeReader(Context context) {
+    public WaitingAgeReader(Context context) {
         this.context = context;
         batchTimer = context.timers.create(this::startBatch);
     }
 
     /** The partition has waiting tasks. */
-    Entry getEntry(ShardStorage storage, long queueId, String queueName) {
+    public Entry getEntry(ShardStorage storage, long queueId, String queueName) {
         return usedEntries.computeIfAbsent(
                 new PartitionKey(storage, queueId),
                 key -> entries.containsKey(key) ? entries.get(key) : new Entry(storage, queueId, queueName));
     }
 
     /** Keeps the entries that {@link #getEntry} has returned since the previous call. */
-    void removeUnusedEntries() {
+    public void removeUnusedEntries() {
         entries = usedEntries;
         usedEntries = new LinkedHashMap<>();
     }
 
     /** Continues the running pass, if there is one. Calls {@code onEnd} when no read is pending, or never. */
-    void startPass(Runnable onEnd) {
+    public void startPass(Runnable onEnd) {
         onBatchEnded = onEnd;
         if (!unreadEntries.isEmpty()) return;
         unreadEntries.addAll(entries.values());
@@ -80,8 +80,8 @@ final class WaitingAgeReader {
     }
 
     /** The measurement of one partition in one tenure. */
-    final class Entry {
-        final String queueName;
+    public final class Entry {
+        public final String queueName;
         private final ShardStorage storage;
         private final long queueId;
         private long fromTaskId;
@@ -96,7 +96,7 @@ final class WaitingAgeReader {
         }
 
         /** Returns the age at the latest read, or 0 before the first. The task may have run since. */
-        long getAgeMillis() {
+        public long getAgeMillis() {
             return ageMillis;
         }
 

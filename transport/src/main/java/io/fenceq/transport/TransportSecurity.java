@@ -40,6 +40,16 @@ public final class TransportSecurity implements AutoCloseable {
         return requireNonNull(files).getValue();
     }
 
+    /** Returns the end of the validity of this node's certificate, as a Unix time. Requires TLS. */
+    public long getCertificateExpirySeconds() {
+        return getCredentials()
+                .getCertificateChain()
+                .get(0)
+                .getNotAfter()
+                .toInstant()
+                .getEpochSecond();
+    }
+
     public boolean isReloadFailing() {
         return files != null && files.isReloadFailing();
     }

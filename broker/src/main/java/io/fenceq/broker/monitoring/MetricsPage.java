@@ -81,13 +81,7 @@ final class MetricsPage {
         addGauge(
                 "fenceq_certificate_expiry_timestamp_seconds",
                 "The end of the validity of this broker's certificate.",
-                transport
-                        .getCredentials()
-                        .getCertificateChain()
-                        .get(0)
-                        .getNotAfter()
-                        .toInstant()
-                        .getEpochSecond());
+                transport.getCertificateExpirySeconds());
     }
 
     void addBacklog(Backlog backlog) {

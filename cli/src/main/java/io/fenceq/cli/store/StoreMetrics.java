@@ -76,12 +76,7 @@ final class StoreMetrics {
         addGauge(
                 "fenceq_certificate_expiry_timestamp_seconds",
                 "The end of the validity of this node's certificate.",
-                security.getCredentials()
-                        .getCertificateChain()
-                        .get(0)
-                        .getNotAfter()
-                        .toInstant()
-                        .getEpochSecond());
+                security.getCertificateExpirySeconds());
         addGauge(
                 "fenceq_credentials_reload_failing",
                 "1 if changed files cannot be loaded, so that the previous ones stay in use.",

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
-import io.fenceq.core.environment.Clock;
+import io.fenceq.core.environment.ManualClock;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.store.StoreLayout;
 import java.util.ArrayList;
@@ -17,18 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestPipelineTest {
-    private long nowNanos;
-    private final Clock clock = new Clock() {
-        @Override
-        public long getNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getWallMillis() {
-            return 0;
-        }
-    };
+    private final ManualClock clock = new ManualClock();
     private final Context context = new Context(
             "broker",
             new StoreLayout(1, 1, List.of(0)),
@@ -138,7 +127,7 @@ class RequestPipelineTest {
     }
 
     private void advanceMillis(int millis) {
-        nowNanos += millis * MILLISECOND;
+        clock.advanceNanos(millis * MILLISECOND);
         context.timers.runDueTimers();
     }
 

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.reflect.Reflection;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
-import io.fenceq.core.environment.Clock;
+import io.fenceq.core.environment.ManualClock;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
@@ -19,14 +19,19 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class TenureTest implements Clock, Tenure.Listener {
+class TenureTest implements Tenure.Listener {
     private static final long STORE_LATENCY_NANOS = 50_000;
 
     private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
     private final Store store = new InMemoryCluster(1).connect(storeCallbacks::add);
+    private final ManualClock clock = new ManualClock();
     private final Context context = new Context(
-            "broker", store.getLayout(), BrokerOptions.getDefaults(), this, new SplittableRandom(1), new CoreMetrics());
-    private long nowNanos;
+            "broker",
+            store.getLayout(),
+            BrokerOptions.getDefaults(),
+            clock,
+            new SplittableRandom(1),
+            new CoreMetrics());
     private int writeCount;
     private int committedCount;
     private Tenure tenure;
@@ -48,12 +53,12 @@ class TenureTest implements Clock, Tenure.Listener {
         storeCallbacks.remove().run();
 
         int requestedCount = 0;
-        for (; nowNanos < 1_000 * MILLISECOND; requestedCount++) {
+        for (; clock.getNanos() < 1_000 * MILLISECOND; requestedCount++) {
             tenure.afterCommit(() -> committedCount++);
             runIteration(pipelines);
         }
         long epoch = tenure.getEpoch();
-        while (nowNanos < 2_000 * MILLISECOND) runIteration(pipelines);
+        while (clock.getNanos() < 2_000 * MILLISECOND) runIteration(pipelines);
 
         assertTrue(epoch > 100 && epoch < 1_000, "epoch=" + epoch + " after 1,000 ms");
         assertEquals(requestedCount, committedCount);
@@ -62,18 +67,8 @@ class TenureTest implements Clock, Tenure.Listener {
     private void runIteration(StorePipelines pipelines) {
         context.timers.runDueTimers();
         pipelines.flush();
-        nowNanos += STORE_LATENCY_NANOS;
+        clock.advanceNanos(STORE_LATENCY_NANOS);
         while (!storeCallbacks.isEmpty()) storeCallbacks.remove().run();
-    }
-
-    @Override
-    public long getNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return 0;
     }
 
     @Override

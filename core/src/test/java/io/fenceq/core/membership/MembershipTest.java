@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.environment.BrokerOptions;
-import io.fenceq.core.environment.Clock;
+import io.fenceq.core.environment.ManualClock;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
@@ -15,20 +15,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class MembershipTest implements Clock {
+class MembershipTest {
     private final InMemoryCluster cluster = new InMemoryCluster(8);
     private final ArrayDeque<Runnable> storeCallbacks = new ArrayDeque<>();
-    private long nowNanos;
-
-    @Override
-    public long getNanos() {
-        return nowNanos;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return 0;
-    }
+    private final ManualClock clock = new ManualClock();
 
     @Test
     void adoptsOnlyTheLastOfTheViewsThatArriveBeforeAFlush() {
@@ -37,7 +27,7 @@ class MembershipTest implements Clock {
                 "self",
                 store.getLayout(),
                 BrokerOptions.getDefaults(),
-                this,
+                clock,
                 new SplittableRandom(1),
                 new CoreMetrics());
         var membership = new Membership(
@@ -83,7 +73,7 @@ class MembershipTest implements Clock {
 
     private void runIteration(Context context) {
         while (!storeCallbacks.isEmpty()) storeCallbacks.remove().run();
-        nowNanos++;
+        clock.advanceNanos(1);
         context.timers.runDueTimers();
     }
 }

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * A store with every behavior that {@link Store} permits: writes are reordered, duplicated, dropped or applied long after
@@ -65,12 +64,7 @@ public final class SimulatedStore {
     public SimulatedStore(Scheduler scheduler, Network network, int shardCount, int groupCount) {
         this.scheduler = scheduler;
         this.network = network;
-        this.layout = new StoreLayout(
-                1,
-                groupCount,
-                IntStream.range(0, shardCount)
-                        .mapToObj(shard -> shard % groupCount)
-                        .toList());
+        this.layout = StoreLayout.createRoundRobin(1, groupCount, shardCount);
         this.membership = new SimulatedMembership(scheduler, this::pushView);
     }
 

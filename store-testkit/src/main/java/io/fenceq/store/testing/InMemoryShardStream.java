@@ -47,12 +47,7 @@ public final class InMemoryShardStream implements ShardStream {
     /** {@code seed} is also the cluster ID. */
     public InMemoryShardStream(long seed, int shardCount, int groupCount) {
         random = new Random(seed);
-        layout = new StoreLayout(
-                seed,
-                groupCount,
-                IntStream.range(0, shardCount)
-                        .mapToObj(shard -> shard % groupCount)
-                        .toList());
+        layout = StoreLayout.createRoundRobin(seed, groupCount, shardCount);
         for (int shard = 0; shard < shardCount; shard++) shards.add(new ShardModel());
         for (int group = 0; group < groupCount; group++) logs.add(new Log());
     }

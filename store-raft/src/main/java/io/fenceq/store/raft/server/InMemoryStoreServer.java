@@ -29,7 +29,6 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Serves a broker's part of the store protocol on loopback, from memory and without durability. A broker's warm-up uses it to run
@@ -51,12 +50,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
     private final TransportServer server;
 
     public InMemoryStoreServer(int shardCount, int groupCount, WriteTimeouts writeTimeouts) throws IOException {
-        layout = new StoreLayout(
-                CLUSTER_ID,
-                groupCount,
-                IntStream.range(0, shardCount)
-                        .mapToObj(shard -> shard % groupCount)
-                        .toList());
+        layout = StoreLayout.createRoundRobin(CLUSTER_ID, groupCount, shardCount);
         // The term starts in the past, because no broker of an earlier term has to be awaited.
         membership.setLeaderTerm(TERM, StoreServer.getNowMillis() - Heartbeat.SILENCE_TIMEOUT_MILLIS);
         timeoutInjector = new TimeoutInjector(writeTimeouts, eventLoop);

@@ -14,6 +14,7 @@ import io.fenceq.broker.grpc.GrpcMessageBuffer;
 import io.fenceq.broker.http.ApiTarget;
 import io.fenceq.broker.problem.ApiException;
 import io.fenceq.core.common.MemoryBudget;
+import io.fenceq.core.gateway.request.SplitFrame;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTasksRequest;
@@ -110,6 +111,16 @@ class DecoderPropertyTest {
         return ApiTarget.parse(ApiTarget.PREFIX + path);
     }
 
+    private static ClientFrame decodeFrame(byte[] frame, int frameOffset, int frameLength) {
+        return SplitFrame.split(
+                        frame,
+                        frameOffset,
+                        frameLength,
+                        (bytes, offset, length) ->
+                                GrpcMessageBuffer.parseMessage(ClientFrame.getDefaultInstance(), bytes, offset, length))
+                .toMessage();
+    }
+
     private List<ClientFrame> readFrames(byte[] stream) {
         var budget = new MemoryBudget(Long.MAX_VALUE);
         var buffer = new GrpcMessageBuffer(budget);
@@ -119,7 +130,7 @@ class DecoderPropertyTest {
                 int length = 1 + random.nextInt(Math.min(100, stream.length - offset));
                 buffer.appendBytes(Unpooled.wrappedBuffer(stream, offset, length));
                 offset += length;
-                for (ClientFrame frame; (frame = buffer.pollMessage(ClientFrame.getDefaultInstance())) != null; )
+                for (ClientFrame frame; (frame = buffer.pollDecoded(DecoderPropertyTest::decodeFrame)) != null; )
                     frames.add(frame);
             }
             return frames;

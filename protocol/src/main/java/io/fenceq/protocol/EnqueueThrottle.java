@@ -53,8 +53,21 @@ public final class EnqueueThrottle<D> {
         return null;
     }
 
+    /** Returns whether one task may be sent, whether or not it is a sample. */
+    public boolean tryAcquirePermit(D destination, long nowMillis) {
+        Permits permits = permitsByDestination.get(destination);
+        if (permits == null || nowMillis >= permits.expiryMillis) return true;
+        if (permits.count <= 0) return false;
+        permits.count--;
+        return true;
+    }
+
     /** {@code refusal} is null unless the receiver has refused {@code enqueue}. */
     public void recordResponse(D destination, RequestOrBuilder enqueue, @Nullable Response refusal, long nowMillis) {
+        recordResponse(destination, Enqueues.countTasks(enqueue), refusal, nowMillis);
+    }
+
+    public void recordResponse(D destination, int taskCount, @Nullable Response refusal, long nowMillis) {
         boolean isRefused = refusal != null;
         if (nowMillis >= nextCleanupMillis) {
             permitsByDestination.values().removeIf(permits -> nowMillis >= permits.expiryMillis);
@@ -70,6 +83,6 @@ public final class EnqueueThrottle<D> {
             permits.expiryMillis = nowMillis + DURATION_MILLIS;
             permits.lastRefusal = refusal;
         }
-        permits.count += Enqueues.countTasks(enqueue) * (isRefused ? PERMITS_PER_REFUSED_TASK : permitsPerAcceptedTask);
+        permits.count += taskCount * (isRefused ? PERMITS_PER_REFUSED_TASK : permitsPerAcceptedTask);
     }
 }

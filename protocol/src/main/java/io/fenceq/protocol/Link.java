@@ -1,5 +1,9 @@
 package io.fenceq.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.fenceq.protocol.wire.FieldWriter;
+
 /**
  * The sending half of a connection. The receiver gets a prefix of the sent frames, in order. No method blocks or calls
  * a {@link LinkListener} before it returns.
@@ -11,6 +15,21 @@ public interface Link<F> {
     /** Like {@link #send(Object)}. A link that does not encode frames limits its buffer by {@code estimatedBytes}. */
     default void send(F frame, long estimatedBytes) {
         send(frame);
+    }
+
+    /** Sends a Protobuf {@code frame} together with the encoded {@code fields}, which the caller may reuse afterwards. */
+    @SuppressWarnings("unchecked") // The builder of an F builds an F.
+    default void sendWithFields(F frame, FieldWriter fields, long estimatedBytes) {
+        try {
+            send(
+                    (F) ((MessageLite) frame)
+                            .toBuilder()
+                                    .mergeFrom(fields.getArray(), 0, fields.size())
+                                    .build(),
+                    estimatedBytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("fields is malformed", e);
+        }
     }
 
     /** Returns false while the receiver is several MiB behind. The sender should then start no further large frame. */

@@ -11,6 +11,7 @@ import io.fenceq.core.common.MemoryBudget;
 import io.fenceq.protocol.v1.Problem;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -77,7 +78,11 @@ final class GrpcCall {
 
     /** Returns the next message, or null and lets the client send more. Throws {@link ApiException} for a bad one. */
     <M extends Message> @Nullable M pollMessage(M prototype) {
-        M message = input.pollMessage(prototype);
+        return pollDecoded((bytes, offset, length) -> GrpcMessageBuffer.parseMessage(prototype, bytes, offset, length));
+    }
+
+    <M> @Nullable M pollDecoded(GrpcMessageBuffer.Decoder<M> decoder) {
+        M message = input.pollDecoded(decoder);
         if (message == null && input.getBufferedBytes() > 0) {
             if (isHalfClosed) throw ApiException.createInvalidArgument("the stream ends in the middle of a message");
             if (!isMessageIncomplete) incompleteSinceNanos = exchange.connection.getNanos();
@@ -116,15 +121,20 @@ final class GrpcCall {
     }
 
     void sendMessage(MessageLite message) {
+        sendMessage(message, Unpooled.EMPTY_BUFFER);
+    }
+
+    /** {@code fields} has further encoded fields of {@code message}. They are copied. */
+    void sendMessage(MessageLite message, ByteBuf fields) {
         if (exchange.isEnded()) return;
-        ChannelFuture written = GrpcResponses.writeMessage(exchange, message);
+        ChannelFuture written = GrpcResponses.writeMessage(exchange, message, fields);
         exchange.flush();
         if (written.isDone()) return;
         if (unsentBytes == 0) {
             unsentSinceNanos = exchange.connection.getNanos();
             lastWriteNanos = unsentSinceNanos;
         }
-        int byteCount = ClientLimits.GRPC_PREFIX_BYTES + message.getSerializedSize();
+        int byteCount = ClientLimits.GRPC_PREFIX_BYTES + fields.readableBytes() + message.getSerializedSize();
         unsentBytes += byteCount;
         unsentMessageCount++;
         outputBudget.addBytes(byteCount);

@@ -20,6 +20,11 @@ public final class GrpcMessageBuffer {
     /** Less than the call's other objects take. All threads update the budget, so doing so costs a cache miss. */
     private static final int MAX_UNCHARGED_BYTES = 1 << 10;
 
+    /** The result may keep the array, because no byte of a message is overwritten. */
+    public interface Decoder<M> {
+        M decodeMessage(byte[] bytes, int offset, int length);
+    }
+
     private final MemoryBudget budget;
     private byte[] bytes = EMPTY;
     private int readIndex;
@@ -49,7 +54,7 @@ public final class GrpcMessageBuffer {
     }
 
     /** Removes the next message, or returns null if it is incomplete. Throws {@link ApiException} if it is refused. */
-    public <M extends Message> @Nullable M pollMessage(M prototype) {
+    public <M> @Nullable M pollDecoded(Decoder<M> decoder) {
         if (getBufferedBytes() < ClientLimits.GRPC_PREFIX_BYTES) return null;
         if (bytes[readIndex] != 0)
             throw ApiException.createInvalidArgument("a stream's messages must not be compressed");
@@ -61,7 +66,7 @@ public final class GrpcMessageBuffer {
             return null;
         }
         try {
-            return parseMessage(prototype, bytes, readIndex + ClientLimits.GRPC_PREFIX_BYTES, length);
+            return decoder.decodeMessage(bytes, readIndex + ClientLimits.GRPC_PREFIX_BYTES, length);
         } finally {
             readIndex += ClientLimits.GRPC_PREFIX_BYTES + length;
             if (readIndex == writeIndex) clear();
@@ -80,7 +85,7 @@ public final class GrpcMessageBuffer {
 
     /** Throws {@link ApiException} unless the bytes are a message of the type of {@code prototype}. */
     @SuppressWarnings("unchecked") // The parser of an M returns an M.
-    static <M extends Message> M parseMessage(M prototype, byte[] bytes, int offset, int length) {
+    public static <M extends Message> M parseMessage(M prototype, byte[] bytes, int offset, int length) {
         try {
             FieldCounter.checkFieldCount(prototype.getDescriptorForType(), bytes, offset, length);
             return (M) prototype.getParserForType().parseFrom(bytes, offset, length);

@@ -14,6 +14,8 @@ import io.fenceq.broker.runtime.MessageBuffers;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.Problem;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -69,10 +71,19 @@ public final class GrpcResponses {
     }
 
     static ChannelFuture writeMessage(Http2Exchange exchange, MessageLite message) {
-        int length = message.getSerializedSize();
+        return writeMessage(exchange, message, Unpooled.EMPTY_BUFFER);
+    }
+
+    /** {@code fields} has further encoded fields of {@code message}. */
+    static ChannelFuture writeMessage(Http2Exchange exchange, MessageLite message, ByteBuf fields) {
+        int length = fields.readableBytes() + message.getSerializedSize();
         return exchange.writeData(
                 ClientLimits.GRPC_PREFIX_BYTES + length,
-                data -> MessageBuffers.writeMessage(message, data.writeByte(0).writeInt(length)));
+                data -> MessageBuffers.writeMessage(
+                        message,
+                        data.writeByte(0)
+                                .writeInt(length)
+                                .writeBytes(fields, fields.readerIndex(), fields.readableBytes())));
     }
 
     /** Call it after {@link #writeHeaders}. */

@@ -8,7 +8,9 @@ import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.problem.ApiException;
 import io.fenceq.broker.runtime.RoleLoop;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.gateway.ClientListener;
 import io.fenceq.core.gateway.Gateway;
+import io.fenceq.core.gateway.request.SplitFrame;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -16,7 +18,11 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.wire.FieldReader;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +68,7 @@ final class GrpcStream implements GrpcCall.Listener {
     public void onProgress() {
         try {
             while (!isInputEnded && call.getUnsentBytes() <= MAX_UNSENT_BYTES) {
-                ClientFrame frame = call.pollMessage(ClientFrame.getDefaultInstance());
+                SplitFrame frame = call.pollDecoded(GrpcStream::splitFrame);
                 if (frame == null) break;
                 handleFrame(frame);
             }
@@ -79,25 +85,35 @@ final class GrpcStream implements GrpcCall.Listener {
         gatewayLoop.execute(gatewayLink::notifyClosed);
     }
 
-    private void handleFrame(ClientFrame frame) {
-        if (frame.getRequestsCount() > ClientLimits.MAX_ELEMENT_COUNT) {
-            throw ApiException.createInvalidArgument("a frame has " + frame.getRequestsCount()
-                    + " requests; the limit is " + ClientLimits.MAX_ELEMENT_COUNT);
+    private static SplitFrame splitFrame(byte[] bytes, int offset, int length) {
+        return SplitFrame.split(bytes, offset, length, GrpcStream::parseFrame);
+    }
+
+    private static ClientFrame parseFrame(byte[] bytes, int offset, int length) {
+        return GrpcMessageBuffer.parseMessage(ClientFrame.getDefaultInstance(), bytes, offset, length);
+    }
+
+    private void handleFrame(SplitFrame frame) {
+        if (frame.countRequests() > ClientLimits.MAX_ELEMENT_COUNT) {
+            throw ApiException.createInvalidArgument("a frame has " + frame.countRequests() + " requests; the limit is "
+                    + ClientLimits.MAX_ELEMENT_COUNT);
         }
         Problem problem = gatewayAccess.accessControl.findRevocation(principal);
-        if (problem == null) problem = UnknownFields.findAtTopLevel(frame);
-        if (problem == null) problem = UnknownFields.findAtTopLevel(frame.getSubscription());
+        if (problem == null) problem = UnknownFields.findAtTopLevel(frame.remainder);
+        if (problem == null) problem = UnknownFields.findAtTopLevel(frame.remainder.getSubscription());
         if (problem != null) throw new ApiException(problem);
 
-        unansweredCount += frame.getRequestsCount();
-        ClientFrame validFrame = refuseUnknownFields(frame);
+        unansweredCount += frame.countRequests();
+        SplitFrame validFrame = refuseUnknownFields(frame);
         gatewayLoop.runInRole(() -> gatewayLink.deliverFrame(validFrame));
     }
 
     /** Answers the requests that have unknown fields, and returns {@code frame} without them. */
-    private ClientFrame refuseUnknownFields(ClientFrame frame) {
-        if (Iterables.all(frame.getRequestsList(), request -> UnknownFields.findInRequest(request) == null))
-            return frame;
+    private SplitFrame refuseUnknownFields(SplitFrame splitFrame) {
+        if (Iterables.all(
+                splitFrame.remainder.getRequestsList(), request -> UnknownFields.findInRequest(request) == null))
+            return splitFrame;
+        ClientFrame frame = splitFrame.toMessage();
         ClientFrame.Builder accepted = frame.toBuilder().clearRequests();
         ServerFrame.Builder refusals = ServerFrame.newBuilder();
         for (Request request : frame.getRequestsList()) {
@@ -107,11 +123,11 @@ final class GrpcStream implements GrpcCall.Listener {
                 refusals.addResponses(
                         Response.newBuilder().setId(request.getId()).setProblem(problem));
         }
-        sendFrame(refusals.build());
-        return accepted.build();
+        sendFrame(refusals.build(), Unpooled.EMPTY_BUFFER, refusals.getResponsesCount());
+        return SplitFrame.of(accepted.build());
     }
 
-    private void sendFrame(ServerFrame frame) {
+    private void sendFrame(ServerFrame frame, ByteBuf fields, int responseCount) {
         if (isOutputEnded) return;
         // The gateway sends a frame at least every 500 ms, so this also ends an idle stream.
         Problem revocation = gatewayAccess.accessControl.findRevocation(principal);
@@ -121,8 +137,8 @@ final class GrpcStream implements GrpcCall.Listener {
             return;
         }
         if (frame.hasProblem()) finalProblem = frame.getProblem();
-        unansweredCount -= frame.getResponsesCount();
-        call.sendMessage(frame);
+        unansweredCount -= responseCount;
+        call.sendMessage(frame, fields);
         if (isInputEnded && unansweredCount == 0) endOutput();
     }
 
@@ -150,7 +166,7 @@ final class GrpcStream implements GrpcCall.Listener {
 
     /** The stream as the gateway sees it. */
     private final class GatewayLink implements Link<ServerFrame> {
-        private @Nullable LinkListener<ClientFrame> listener;
+        private @Nullable ClientListener listener;
 
         void open() {
             Gateway gateway = gatewayAccess.getAvailableGateway(gatewayLoop);
@@ -162,8 +178,8 @@ final class GrpcStream implements GrpcCall.Listener {
             endOutput();
         }
 
-        void deliverFrame(ClientFrame frame) {
-            if (listener != null) listener.onFrame(frame);
+        void deliverFrame(SplitFrame frame) {
+            if (listener != null) listener.onSplitFrame(frame);
         }
 
         void notifyClosed() {
@@ -174,7 +190,18 @@ final class GrpcStream implements GrpcCall.Listener {
 
         @Override
         public void send(ServerFrame frame) {
-            sendFrame(frame);
+            sendFrame(frame, Unpooled.EMPTY_BUFFER, frame.getResponsesCount());
+        }
+
+        @Override
+        public void sendWithFields(ServerFrame frame, FieldWriter fields, long estimatedBytes) {
+            int responseCount = frame.getResponsesCount();
+            for (var input = new FieldReader(fields.getArray(), 0, fields.size());
+                    input.hasRemaining();
+                    input.skipValue()) {
+                if (input.readFieldNumber() == ServerFrame.RESPONSES_FIELD_NUMBER) responseCount++;
+            }
+            sendFrame(frame, Unpooled.wrappedBuffer(fields.getArray(), 0, fields.size()), responseCount);
         }
 
         @Override

@@ -151,6 +151,14 @@ public final class Permissions {
         return problem != null ? problem : findReachProblem(principal, "queue", selector);
     }
 
+    public static boolean mayProduce(Principal principal, String queue) {
+        return principal.isAnonymous() || findProblem(principal, Action.PRODUCE, queue) == null;
+    }
+
+    public static boolean mayConsume(Principal principal) {
+        return principal.isAnonymous() || findActionProblem(principal, Action.CONSUME) == null;
+    }
+
     public static @Nullable Problem findConsumerProblem(Principal principal, List<String> selectors) {
         for (String selector : selectors) {
             Problem problem = findProblem(principal, Action.CONSUME, selector);
@@ -181,8 +189,13 @@ public final class Permissions {
         return switch (request.getOperationCase()) {
             case ENQUEUE_TASK, ENQUEUE_TASKS -> false;
             case REPAIR_TASK -> true;
-            default -> !principal.canReach(Principal.ALL_QUEUES);
+            default -> isRestricted(principal);
         };
+    }
+
+    /** Returns whether {@code principal} covers only some queues. */
+    public static boolean isRestricted(Principal principal) {
+        return !principal.isAnonymous() && !principal.canReach(Principal.ALL_QUEUES);
     }
 
     /** Returns whether {@code request} can show or change the tasks of any queue in its queue's ordering group. */

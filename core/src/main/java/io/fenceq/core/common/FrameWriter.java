@@ -45,6 +45,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private final B frame;
     private final List<BiConsumer<B, ByteString>> encodedFields;
     private final @Nullable FieldWriter[] encodedWriters;
+    private @Nullable FieldWriter fields;
     private long frameBytes;
     private boolean hasFrame;
     private boolean isQueued;
@@ -98,6 +99,13 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
         return writer;
     }
 
+    /** Like {@link #appendEncoded}, for a whole field of the frame, with its tag. */
+    public FieldWriter appendField() {
+        checkState(hasFrame, "the frame has not been started");
+        if (fields == null) fields = outbox.writerPool.acquireWriter();
+        return fields;
+    }
+
     public B append() {
         return append(SMALL_MESSAGE_BYTES);
     }
@@ -116,7 +124,7 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     }
 
     private long countFrameBytes() {
-        long byteCount = frameBytes;
+        long byteCount = frameBytes + (fields == null ? 0 : fields.size());
         for (FieldWriter writer : encodedWriters) {
             if (writer != null) byteCount += writer.size();
         }
@@ -133,7 +141,14 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
             outbox.writerPool.releaseWriter(writer);
             encodedWriters[index] = null;
         }
-        if (hasFrame && !isClosed) link.send((F) frame.build(), byteCount);
+        FieldWriter frameFields = fields;
+        fields = null;
+        if (frameFields != null) {
+            if (!isClosed) link.sendWithFields((F) frame.build(), frameFields, byteCount);
+            outbox.writerPool.releaseWriter(frameFields);
+        } else if (hasFrame && !isClosed) {
+            link.send((F) frame.build(), byteCount);
+        }
         frame.clear();
         frameBytes = 0;
         hasFrame = false;

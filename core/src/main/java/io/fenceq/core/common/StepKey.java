@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * same idempotency keys, and it leads to the task's row without a row of its own.
  */
 public record StepKey(String queue, int step, String originQueue, String originTaskKey) {
-    private static final String PREFIX = "fenceq:";
+    public static final String PREFIX = "fenceq:";
     private static final Pattern PATTERN =
             Pattern.compile(PREFIX + "([^/]{1,255})/step-([1-9][0-9]{0,8})/([\\w.:-]{1,255})/(.+)", Pattern.DOTALL);
 

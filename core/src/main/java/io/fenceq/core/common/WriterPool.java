@@ -1,7 +1,10 @@
 package io.fenceq.core.common;
 
+import com.google.protobuf.ByteString;
+import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.protocol.wire.FieldWriter;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /** Reuses the buffers of one thread, so that they stay in the processor's cache and an idle link or shard holds none. */
 public final class WriterPool {
@@ -16,6 +19,15 @@ public final class WriterPool {
         if (writer == null) return new FieldWriter();
         retainedBytes -= writer.getArray().length;
         return writer;
+    }
+
+    /** Passes a reader of a temporary copy of {@code encoded} to {@code consumer}, unless it is empty. */
+    public void readFields(ByteString encoded, Consumer<FieldReader> consumer) {
+        if (encoded.isEmpty()) return;
+        FieldWriter copy = acquireWriter();
+        copy.writeRawBytes(encoded);
+        consumer.accept(new FieldReader(copy.getArray(), 0, copy.size()));
+        releaseWriter(copy);
     }
 
     public void releaseWriter(FieldWriter writer) {

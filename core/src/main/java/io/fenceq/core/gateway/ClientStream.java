@@ -2,15 +2,20 @@ package io.fenceq.core.gateway;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.FrameWriter;
+import io.fenceq.core.gateway.dispatch.HandOutReader;
 import io.fenceq.core.gateway.dispatch.SessionStream;
 import io.fenceq.core.gateway.dispatch.StreamSession;
+import io.fenceq.core.gateway.request.EncodedRequest;
+import io.fenceq.core.gateway.request.SplitFrame;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.CallerStatus;
+import io.fenceq.core.gateway.routing.QueueRoute;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
-import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -22,14 +27,16 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.Subscription;
+import io.fenceq.protocol.wire.FieldWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of one OpenStream call. */
-final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
+final class ClientStream implements SessionStream, ClientListener {
     /** The API promises a frame every 500 ms, a stream is checked every 100 ms, and the SDKs leave after 625 ms. */
     private static final long HEARTBEAT_DELAY_NANOS = 300 * MILLISECOND;
 
@@ -44,9 +51,9 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     /** go_away waits this long for the hand-outs that are on their way. A later one becomes a lease notice. */
     private static final int CHECKS_BEFORE_GO_AWAY = 2;
 
-    private final Gateway gateway;
-    private final Principal principal;
-    private final CallerStatus callerStatus = new CallerStatus();
+    final Gateway gateway;
+    final Principal principal;
+    final CallerStatus callerStatus = new CallerStatus();
     private final StreamDelay delay;
     private final RefusalPacer refusalPacer = new RefusalPacer(this::sendResponse);
     private final InputThrottle inputThrottle;
@@ -88,13 +95,14 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     }
 
     @Override
-    public void pushTask(LeasedTask task, int bytes) {
+    public void pushTask(HandOutReader handOut, long workerDeadlineMillis, ByteString idempotencyKey) {
         if (isGoAwaySent) {
-            append(FrameWriter.SMALL_MESSAGE_BYTES).addLeaseNotices(createNotice(task));
+            append(FrameWriter.SMALL_MESSAGE_BYTES).addLeaseNotices(createNotice(handOut.parseTask()));
             return;
         }
         postponeHeartbeat();
-        writer.appendUrgent(bytes).addTasks(task);
+        writer.appendUrgent(0);
+        handOut.writeTask(writer.appendField(), workerDeadlineMillis, idempotencyKey);
     }
 
     @Override
@@ -103,7 +111,8 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
     }
 
     @Override
-    public void onFrame(ClientFrame frame) {
+    public void onSplitFrame(SplitFrame splitFrame) {
+        ClientFrame frame = splitFrame.remainder;
         silentCheckCount = 0;
         Problem problem = frame.hasSubscription() ? subscribe(frame) : null;
         if (session == null && frame.getCredits() != 0 && problem == null) {
@@ -120,7 +129,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         if (frame.getWorkerTimeMillis() != 0) inputThrottle.recordClientClock();
         callerStatus.transitMillis =
                 delay.recordFrame(frame.getWorkerTimeMillis(), gateway.context.getNanos() / MILLISECOND);
-        for (Request request : frame.getRequestsList()) submit(request);
+        splitFrame.forEachRequest(this::submitEncoded, this::submit);
         if (session != null) {
             session.recordFrame(frame.getWorkerTimeMillis());
             if (frame.hasMaxCredits()) session.limitCredits(Integer.toUnsignedLong(frame.getMaxCredits()));
@@ -200,6 +209,41 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         append(0).setHistoryId(historyId.getAsLong());
     }
 
+    /** Returns the callback of a pending request that is no poll. */
+    Consumer<Response> createCallback(Request request, boolean isLate) {
+        return response -> {
+            pendingRequestCount--;
+            // If the client's clock has stood still, all further frames of this stream look late.
+            if (isLate && hasUnavailableResult(response)) sendGoAway();
+            if (producerHints != null) producerHints.recordResponse(request, response);
+            inputThrottle.recordResponse(request, response);
+            refusalPacer.sendResponse(request, response, gateway.context.getNanos());
+        };
+    }
+
+    /** Call it before the response to a {@link StreamCall} that has enqueued a task. */
+    void recordEnqueue(QueueRoute route, int partition, boolean isDuplicate, boolean hasTimeout) {
+        if (producerHints != null) producerHints.recordEnqueue(route, partition);
+        inputThrottle.recordTasks(isDuplicate ? 0 : 1, isDuplicate ? 1 : 0, 0, hasTimeout);
+    }
+
+    /** Call it after the response to a {@link StreamCall}. */
+    void recordSuccess() {
+        pendingRequestCount--;
+        refusalPacer.recordSuccess(gateway.context.getNanos());
+    }
+
+    /** Returns the frame to which the caller adds one response. */
+    FieldWriter appendResponse(boolean isCompletion) {
+        boolean isDeferred = isCompletion
+                && session != null
+                && session.defersCompletionResponses()
+                && ++deferredResponseCount <= MAX_DEFERRED_RESPONSES;
+        if (isDeferred) writer.appendDeferred(0);
+        else append(0);
+        return writer.appendField();
+    }
+
     private void postponeHeartbeat() {
         lastFrameNanos = gateway.context.getNanos();
         deferredResponseCount = 0;
@@ -226,6 +270,18 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         return null;
     }
 
+    private void submitEncoded(EncodedRequest request) {
+        boolean isEnqueue = request.getQueue() != null;
+        if (!isEnqueue) inputThrottle.disableThrottling();
+        boolean isRetrySample = isEnqueue && inputThrottle.detectsRetries() && Enqueues.isSampled(request.getTaskKey());
+        if (!isFrameLate() && !isRetrySample && StreamCall.tryStart(this, request)) pendingRequestCount++;
+        else submit(request.toMessage());
+    }
+
+    private boolean isFrameLate() {
+        return callerStatus.transitMillis > Call.TIMEOUT_NANOS / MILLISECOND;
+    }
+
     private void submit(Request request) {
         long id = request.getId();
         switch (request.getOperationCase()) {
@@ -234,15 +290,7 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         }
         if (!request.hasLeaseTasks()) {
             pendingRequestCount++;
-            boolean isLate = callerStatus.transitMillis > Call.TIMEOUT_NANOS / MILLISECOND;
-            gateway.submit(principal, request, callerStatus, response -> {
-                pendingRequestCount--;
-                // If the client's clock has stood still, all further frames of this stream look late.
-                if (isLate && hasUnavailableResult(response)) sendGoAway();
-                if (producerHints != null) producerHints.recordResponse(request, response);
-                inputThrottle.recordResponse(request, response);
-                refusalPacer.sendResponse(request, response, gateway.context.getNanos());
-            });
+            gateway.submit(principal, request, callerStatus, createCallback(request, isFrameLate()));
             return;
         }
         long pollId = gateway.pools.createId();
@@ -275,11 +323,6 @@ final class ClientStream implements SessionStream, LinkListener<ClientFrame> {
         Response identified = response.getId() == id
                 ? response
                 : response.toBuilder().setId(id).build();
-        boolean isDeferred = identified.hasCompleteTask()
-                && session != null
-                && session.defersCompletionResponses()
-                && ++deferredResponseCount <= MAX_DEFERRED_RESPONSES;
-        int bytes = identified.getSerializedSize();
-        (isDeferred ? writer.appendDeferred(bytes) : append(bytes)).addResponses(identified);
+        appendResponse(identified.hasCompleteTask()).writeMessage(ServerFrame.RESPONSES_FIELD_NUMBER, identified);
     }
 }

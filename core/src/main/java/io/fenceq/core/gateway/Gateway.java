@@ -35,8 +35,6 @@ import io.fenceq.core.ratelimit.PermitSource;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Link;
-import io.fenceq.protocol.LinkListener;
-import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -58,11 +56,11 @@ public final class Gateway implements Role {
     final AdvertisedOwners advertisedOwners;
 
     private final FrameWriter.Outbox outbox;
-    private final PendingRequestLimit admission;
-    private final QueueShares queueShares;
+    final PendingRequestLimit admission;
+    final QueueShares queueShares;
     private final UnaryRefusalPacer refusalPacer;
     private final QueueRequests queueRequests;
-    private final TaskRequests taskRequests;
+    final TaskRequests taskRequests;
     private final PayloadRequests payloadRequests;
     private final TaskListings taskListings;
     private final ClusterRequests clusterRequests;
@@ -71,7 +69,7 @@ public final class Gateway implements Role {
     private final Identity identity;
     private final RoleExecutor executor;
     private final AuditListener auditListener;
-    private int nextCallId;
+    int nextCallId;
 
     public Gateway(
             Context context,
@@ -165,15 +163,7 @@ public final class Gateway implements Role {
                             : Response.newBuilder().setProblem(problem).build());
             return caller::markDisconnected;
         }
-        admission.add(request);
-        queueShares.add(request);
-        long startNanos = context.getNanos();
-        Consumer<Response> admittedCallback = response -> {
-            recordLatency(request, startNanos);
-            admission.remove(request);
-            queueShares.remove(request);
-            callback.accept(pools.outputThrottle.limitResponse(response));
-        };
+        Consumer<Response> admittedCallback = addPendingRequest(request, context.getNanos(), callback);
         if (request.hasLeaseTasks())
             return polls.leaseTasks(principal, request.getLeaseTasks(), request.getExpectedQueueId(), admittedCallback);
         var call = new Call(context, principal, nextCallId, admittedCallback);
@@ -181,13 +171,28 @@ public final class Gateway implements Role {
         call.caller = caller;
         if (request.hasCallOrder()) call.callOrder = request.getCallOrder();
         call.isOverShare = isOverShare;
-        if (Enqueues.countTasks(request) > 0)
-            call.transitMillis = Math.max(caller.transitMillis, router.pauses.getPauseMillis());
+        if (Enqueues.countTasks(request) > 0) call.transitMillis = getTransitMillis(caller);
         startCall(call, Changes.addRequestId(request, context.random));
         return caller::markDisconnected;
     }
 
-    public LinkListener<ClientFrame> acceptClient(Principal principal, Link<ServerFrame> link) {
+    /** Counts {@code request} against the limits, until the returned callback passes its response to {@code callback}. */
+    Consumer<Response> addPendingRequest(Request request, long startNanos, Consumer<Response> callback) {
+        admission.add(request);
+        queueShares.add(request);
+        return response -> {
+            recordLatency(request, startNanos);
+            admission.remove(request);
+            queueShares.remove(request);
+            callback.accept(pools.outputThrottle.limitResponse(response));
+        };
+    }
+
+    long getTransitMillis(CallerStatus caller) {
+        return Math.max(caller.transitMillis, router.pauses.getPauseMillis());
+    }
+
+    public ClientListener acceptClient(Principal principal, Link<ServerFrame> link) {
         var stream = new ClientStream(this, principal, outbox, link);
         streams.add(stream);
         return stream;

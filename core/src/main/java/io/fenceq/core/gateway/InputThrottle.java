@@ -55,13 +55,21 @@ final class InputThrottle {
         int refusedCount = Enqueues.countRefusedTasks(request, response);
         int duplicateCount = countDuplicates(response);
         int newCount = response.hasProblem() ? 0 : Enqueues.countTasks(request) - refusedCount - duplicateCount;
+        if (detectsRetries() && !request.hasTimeoutMillis() && newCount + duplicateCount > 0)
+            hasRetried = retryDetector.recordConfirmation(request);
+        recordTasks(newCount, duplicateCount, refusedCount, request.hasTimeoutMillis());
+    }
+
+    /** Returns whether {@link #recordResponse} must see the {@linkplain Enqueues#isSampled sampled} enqueues. */
+    boolean detectsRetries() {
+        return !hasClientClock && !hasRetried;
+    }
+
+    void recordTasks(int newCount, int duplicateCount, int refusedCount, boolean hasTimeout) {
         budget.recordSuccesses(newCount + duplicateCount);
         budget.recordRefusals(refusedCount);
-        if (!request.hasTimeoutMillis()) {
-            if (!hasClientClock && !hasRetried && newCount + duplicateCount > 0)
-                hasRetried = retryDetector.recordConfirmation(request);
+        if (!hasTimeout)
             excessCount += refusedCount - newCount + (hasRetried && !hasClientClock ? duplicateCount : -duplicateCount);
-        }
         updateWindow();
     }
 

@@ -59,7 +59,10 @@ final class ProducerHints {
         }
         QueueRoute route =
                 directory.findCachedRoute(Enqueues.getFirstTask(request).getQueue());
-        if (route == null) return;
+        if (route != null) recordEnqueue(route, partition);
+    }
+
+    void recordEnqueue(QueueRoute route, int partition) {
         Member owner = router.membership.getOwner(route.getShard(partition));
         boolean isForwarded = owner != null && owner.incarnation() != router.membership.getIncarnation();
         sendOwnersIfDue(isForwarded);

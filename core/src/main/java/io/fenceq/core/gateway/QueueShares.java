@@ -47,8 +47,12 @@ final class QueueShares {
     }
 
     boolean hasCapacity(Request request) {
-        if (Enqueues.countTasks(request) == 0) return true;
-        int bucket = getBucket(request);
+        return Enqueues.countTasks(request) == 0
+                || hasCapacity(Enqueues.getFirstTask(request).getQueue());
+    }
+
+    boolean hasCapacity(String queue) {
+        int bucket = getBucket(queue);
         return tasks.hasCapacity(bucket) && bytes.hasCapacity(bucket);
     }
 
@@ -65,15 +69,20 @@ final class QueueShares {
         update(request, -1);
     }
 
-    private void update(Request request, long sign) {
-        int taskCount = Enqueues.countTasks(request);
-        if (taskCount == 0) return;
-        int bucket = getBucket(request);
-        tasks.add(bucket, sign * taskCount);
-        bytes.add(bucket, sign * request.getSerializedSize());
+    /** Negative deltas remove enqueues. */
+    void update(String queue, long taskDelta, long byteDelta) {
+        int bucket = getBucket(queue);
+        tasks.add(bucket, taskDelta);
+        bytes.add(bucket, byteDelta);
     }
 
-    private static int getBucket(Request request) {
-        return Math.floorMod(Enqueues.getFirstTask(request).getQueue().hashCode(), BUCKET_COUNT);
+    private void update(Request request, long sign) {
+        int taskCount = Enqueues.countTasks(request);
+        if (taskCount > 0)
+            update(Enqueues.getFirstTask(request).getQueue(), sign * taskCount, sign * request.getSerializedSize());
+    }
+
+    private static int getBucket(String queue) {
+        return Math.floorMod(queue.hashCode(), BUCKET_COUNT);
     }
 }

@@ -48,6 +48,12 @@ final class RefusalPacer {
         sendDueRefusals(nowNanos);
     }
 
+    /** For a response that the stream has sent itself. */
+    void recordSuccess(long nowNanos) {
+        budget.recordSuccesses(1);
+        sendDueRefusals(nowNanos);
+    }
+
     /** Call it every 100 ms. */
     void runCheck(long nowNanos) {
         budget.refillPermits();

@@ -1,7 +1,8 @@
 package io.fenceq.core.metrics;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** A broker's counters and latency histograms, for any thread. */
 public final class CoreMetrics {
@@ -71,11 +72,12 @@ public final class CoreMetrics {
     private final LatencyHistogram[] histograms = Arrays.stream(Latency.values())
             .map(latency -> new LatencyHistogram())
             .toArray(LatencyHistogram[]::new);
-    private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
+    private final LongAdder[] values =
+            Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
 
     @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
     public long get(Counter counter) {
-        return values.get(counter.ordinal());
+        return values[counter.ordinal()].sum();
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -89,6 +91,6 @@ public final class CoreMetrics {
 
     @SuppressWarnings("EnumOrdinal")
     public void increment(Counter counter) {
-        values.incrementAndGet(counter.ordinal());
+        values[counter.ordinal()].increment();
     }
 }

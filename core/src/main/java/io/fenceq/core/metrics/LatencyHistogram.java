@@ -2,9 +2,9 @@ package io.fenceq.core.metrics;
 
 import java.util.Arrays;
 import java.util.OptionalDouble;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.DoubleAdder;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** Counts durations in fixed buckets, so that the counts of several brokers can be added. Thread-safe. */
 public final class LatencyHistogram {
@@ -32,19 +32,20 @@ public final class LatencyHistogram {
 
     public static final int BUCKET_COUNT = BOUNDS_MICROS.length + 1;
 
-    private final AtomicLongArray counts = new AtomicLongArray(BUCKET_COUNT);
+    private final LongAdder[] counts =
+            Stream.generate(LongAdder::new).limit(BUCKET_COUNT).toArray(LongAdder[]::new);
     private final DoubleAdder sumNanos = new DoubleAdder();
 
     public void recordNanos(long nanos) {
         int bucket = 0;
         while (bucket < BOUNDS_MICROS.length && nanos > 1_000 * BOUNDS_MICROS[bucket]) bucket++;
-        counts.incrementAndGet(bucket);
+        counts[bucket].increment();
         sumNanos.add((double) nanos);
     }
 
     /** Returns a copy of the count of each bucket. The counts are not cumulative. */
     public long[] getCounts() {
-        return IntStream.range(0, BUCKET_COUNT).mapToLong(counts::get).toArray();
+        return Arrays.stream(counts).mapToLong(LongAdder::sum).toArray();
     }
 
     public double getSumSeconds() {

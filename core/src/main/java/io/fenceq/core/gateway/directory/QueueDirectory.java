@@ -230,7 +230,13 @@ public final class QueueDirectory {
             ShardRequest.Builder request,
             Runnable retry,
             Consumer<ShardResponse> onResponse) {
-        router.send(call, request, response -> {
+        router.send(call, request, createPartitionHandler(call, names, retry, onResponse));
+    }
+
+    /** Returns the handler with which {@link #callPartition} sends its request. */
+    public Consumer<ShardResponse> createPartitionHandler(
+            Call call, List<String> names, Runnable retry, Consumer<ShardResponse> onResponse) {
+        return response -> {
             if (response.getRejection() != ShardResponse.Rejection.PARTITION_OUTDATED) {
                 onResponse.accept(response);
                 return;
@@ -240,7 +246,7 @@ public final class QueueDirectory {
                     (name, onState) ->
                             lookUp(call, name, queue -> synchronize(call, queue, SyncPurpose.REPAIR, onState)),
                     states -> retry.run());
-        });
+        };
     }
 
     public static void failNotFound(Call call, String name) {

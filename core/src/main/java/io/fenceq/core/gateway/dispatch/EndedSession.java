@@ -1,6 +1,5 @@
 package io.fenceq.core.gateway.dispatch;
 
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 
@@ -32,7 +31,7 @@ final class EndedSession extends Session {
     }
 
     @Override
-    void onHandOut(HandOut handOut, long leaseStartNanos) {}
+    void onHandOut(HandOutReader handOut, long leaseStartNanos) {}
 
     @Override
     void onCreditsReturned(int credits, boolean isInDoubt) {}

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.routing.QueueRoute;
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.protocol.IdempotencyKeys;
@@ -213,9 +212,9 @@ final class PollSession extends Session {
     }
 
     @Override
-    void onHandOut(HandOut handOut, long leaseStartNanos) {
-        LeasedTask task = IdempotencyKeys.addKey(handOut.getTask());
-        receivedAttempts.add(new AttemptId(handOut.getShard(), task.getTaskId(), task.getAttempt()));
+    void onHandOut(HandOutReader handOut, long leaseStartNanos) {
+        LeasedTask task = IdempotencyKeys.addKey(handOut.parseTask());
+        receivedAttempts.add(new AttemptId(handOut.shard, task.getTaskId(), task.getAttempt()));
         if (isFinished) {
             polls.releaseTask(task.getReceipt());
             return;

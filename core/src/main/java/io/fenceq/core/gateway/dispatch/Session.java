@@ -1,6 +1,5 @@
 package io.fenceq.core.gateway.dispatch;
 
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 import java.util.LinkedHashSet;
@@ -37,7 +36,7 @@ public abstract class Session {
     }
 
     /** {@code leaseStartNanos} is a broker time at or before the start of the lease. */
-    abstract void onHandOut(HandOut handOut, long leaseStartNanos);
+    abstract void onHandOut(HandOutReader handOut, long leaseStartNanos);
 
     /** If {@code isInDoubt}, leases may exist that this session will learn of only from a notice. */
     abstract void onCreditsReturned(int credits, boolean isInDoubt);

@@ -1,6 +1,6 @@
 package io.fenceq.core.gateway.dispatch;
 
-import io.fenceq.protocol.v1.LeasedTask;
+import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.ServerFrame;
 
 /** What a worker's session needs from its client's stream. */
@@ -9,7 +9,8 @@ public interface SessionStream {
 
     ServerFrame.Builder append(int bytes);
 
-    void pushTask(LeasedTask task, int bytes);
+    /** See {@link HandOutReader#writeTask}. */
+    void pushTask(HandOutReader handOut, long workerDeadlineMillis, ByteString idempotencyKey);
 
     /** Sends a go_away that has waited for the session's pulls. */
     void sendGoAwayIfDue();

@@ -2,13 +2,12 @@ package io.fenceq.core.gateway.dispatch;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.gateway.routing.QueueRoute;
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.Pull;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.protocol.IdempotencyKeys;
-import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Subscription;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -151,16 +150,15 @@ public final class StreamSession extends Session {
     }
 
     @Override
-    void onHandOut(HandOut handOut, long leaseStartNanos) {
-        LeasedTask task =
-                subscription.getOmitIdempotencyKey() ? handOut.getTask() : IdempotencyKeys.addKey(handOut.getTask());
+    void onHandOut(HandOutReader handOut, long leaseStartNanos) {
+        ByteString idempotencyKey = subscription.getOmitIdempotencyKey()
+                ? ByteString.EMPTY
+                : ByteString.copyFromUtf8(IdempotencyKeys.computeKey(handOut.parseTask()));
         long deadlineMillis =
-                Math.floorDiv(leaseStartNanos + workerClockOffsetNanos, MILLISECOND) + task.getLeaseMillis();
-        LeasedTask pushedTask =
-                task.toBuilder().setWorkerDeadlineMillis(deadlineMillis).build();
-        int taskBytes = FrameWriter.SMALL_MESSAGE_BYTES + pushedTask.getSerializedSize();
-        stream.pushTask(pushedTask, taskBytes);
-        liveness.recordPush(leaseStartNanos, task.getLeaseMillis());
+                Math.floorDiv(leaseStartNanos + workerClockOffsetNanos, MILLISECOND) + handOut.leaseMillis;
+        stream.pushTask(handOut, deadlineMillis, idempotencyKey);
+        liveness.recordPush(leaseStartNanos, handOut.leaseMillis);
+        int taskBytes = FrameWriter.SMALL_MESSAGE_BYTES + handOut.taskLength + idempotencyKey.size();
         averageTaskBytes += (taskBytes - averageTaskBytes) / TASKS_PER_AVERAGE;
         pulledCredits--;
         offerCredits();

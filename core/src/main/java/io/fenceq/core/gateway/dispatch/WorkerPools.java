@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.MemoryBudget;
-import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.routing.OwnerLink;
@@ -13,9 +12,9 @@ import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditRequest;
 import io.fenceq.core.proto.CreditReturn;
-import io.fenceq.core.proto.HandOut;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.SessionNotice;
+import io.fenceq.protocol.wire.FieldReader;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -153,20 +152,7 @@ public final class WorkerPools implements Router.Listener {
 
     @Override
     public void onHandOuts(OwnerLink link, OwnerFrame frame) {
-        for (HandOut handOut : PeerFrames.parseHandOuts(frame)) {
-            OutstandingPull pull =
-                    requireNonNull(DispatchRequests.of(link).pullsById.get(handOut.getPullId()));
-            if (!router.observeTenure(handOut.getShard(), handOut.getTenureEpoch())) {
-                // The worker may have claimed this attempt from the later owner, finished it and forgotten it.
-                returnCredits(pull, 1, true);
-                reportInterruption(pull.session);
-                continue;
-            }
-            boolean hasEnded = pull.session.pool.settleCredits(pull, 1);
-            outputThrottle.recordHandOut(pull, handOut.getTask().getSerializedSize());
-            pull.session.onHandOut(handOut, Math.min(pull.sentNanos + handOut.getWaitedNanos(), context.getNanos()));
-            if (hasEnded) pull.session.onPullEnded();
-        }
+        context.writers.readFields(frame.getHandOuts(), input -> handleHandOuts(link, input));
         for (CreditReturn creditReturn : frame.getCreditReturnsList()) {
             returnCredits(
                     requireNonNull(DispatchRequests.of(link).pullsById.get(creditReturn.getPullId())),
@@ -204,6 +190,23 @@ public final class WorkerPools implements Router.Listener {
                     requireNonNull(DispatchRequests.of(link).pollsByProbeId.remove(probeId));
             if (frame.getProbeIdsWithTasksList().contains(probeId)) probes.recordOwnerWithTasks(link.ownerId);
             probes.onAnswered(!frame.getIncompleteProbeIdsList().contains(probeId));
+        }
+    }
+
+    private void handleHandOuts(OwnerLink link, FieldReader input) {
+        for (var handOut = new HandOutReader(input); handOut.readNext(); ) {
+            OutstandingPull pull =
+                    requireNonNull(DispatchRequests.of(link).pullsById.get(handOut.pullId));
+            if (!router.observeTenure(handOut.shard, handOut.tenureEpoch)) {
+                // The worker may have claimed this attempt from the later owner, finished it and forgotten it.
+                returnCredits(pull, 1, true);
+                reportInterruption(pull.session);
+                continue;
+            }
+            boolean hasEnded = pull.session.pool.settleCredits(pull, 1);
+            outputThrottle.recordHandOut(pull, handOut.taskLength);
+            pull.session.onHandOut(handOut, Math.min(pull.sentNanos + handOut.waitedNanos, context.getNanos()));
+            if (hasEnded) pull.session.onPullEnded();
         }
     }
 

@@ -58,7 +58,7 @@ public final class RequestValidator {
     public static final long MAX_HEARTBEAT_MILLIS = 10_000;
     public static final int MAX_HEADER_BYTES = FieldChecks.MAX_HEADER_BYTES;
 
-    private static final int MAX_PAYLOAD_BYTES = 1 << 20;
+    static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int MAX_MESSAGE_BYTES = 64 << 10;
     /** Independent of the clock. The owner, which can recognize a repeat, limits a new task's due time further. */
     private static final long MAX_DUE_MILLIS =
@@ -96,6 +96,10 @@ public final class RequestValidator {
                 checkRange("heartbeatMillis", subscription.getHeartbeatMillis(), 1, MAX_HEARTBEAT_MILLIS);
             }
         });
+    }
+
+    public boolean hasValidShard(Receipt receipt) {
+        return receipt.shard() >= 0 && receipt.shard() < context.layout.getShardCount();
     }
 
     static boolean isQueueName(String name) {
@@ -392,7 +396,7 @@ public final class RequestValidator {
 
     private void checkReceipt(String text) {
         Receipt receipt = Receipt.parse(text);
-        if (receipt == null || receipt.shard() < 0 || receipt.shard() >= context.layout.getShardCount()) {
+        if (receipt == null || !hasValidShard(receipt)) {
             throw new InvalidRequestException(text.isEmpty() ? "receipt is required" : "receipt is malformed");
         }
     }

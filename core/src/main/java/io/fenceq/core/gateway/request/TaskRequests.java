@@ -10,10 +10,14 @@ import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Routes the requests that concern one task or one ordering key, and splits batches into such requests. */
 public final class TaskRequests {
@@ -44,11 +48,8 @@ public final class TaskRequests {
                 route -> directory.callPartition(
                         call,
                         List.of(queue),
-                        route.addQueueTo(ShardRequest.newBuilder())
-                                .setShard(selectShard(route, request, orderingKey.isEmpty() ? taskKey : orderingKey))
-                                .addCallIds(call.id)
-                                .setIsEnqueuedTaskKey(isEnqueuedTaskKey)
-                                .setRequest(request),
+                        createRowRequest(call, request, route, orderingKey, taskKey)
+                                .setIsEnqueuedTaskKey(isEnqueuedTaskKey),
                         () -> routeToRow(call, request, queue, orderingKey, taskKey, isEnqueuedTaskKey),
                         response -> {
                             long partition =
@@ -58,6 +59,14 @@ public final class TaskRequests {
                                 call.fail(
                                         ErrorCode.TASK_NOT_FOUND, "queue=" + queue + " has no partition=" + partition);
                         }));
+    }
+
+    private static ShardRequest.Builder createRowRequest(
+            Call call, Request request, QueueRoute route, String orderingKey, String taskKey) {
+        return route.addQueueTo(ShardRequest.newBuilder())
+                .setShard(selectShard(route, request, orderingKey.isEmpty() ? taskKey : orderingKey))
+                .addCallIds(call.id)
+                .setRequest(request);
     }
 
     /** A partition that {@code route} lacks is sent to an owner too, which notices if the route is outdated. */
@@ -154,6 +163,20 @@ public final class TaskRequests {
     private static ShardRequest.Builder createReceiptRequest(Call call, Request request) {
         int shard = requireNonNull(Receipt.parse(Receipt.getText(request))).shard();
         return ShardRequest.newBuilder().setShard(shard).addCallIds(call.id).setRequest(request);
+    }
+
+    /** Returns the subrequest of an {@link EncodedRequest} that has been sent. {@code route} is null for a completion. */
+    public Router.Subrequest createSentSubrequest(
+            Call call, Request request, @Nullable QueueRoute route, long requestId) {
+        Consumer<ShardResponse> reply = response -> call.reply(response.getResponse());
+        if (route == null) return router.createSubrequest(call, createReceiptRequest(call, request), requestId, reply);
+        EnqueueTaskRequest task = request.getEnqueueTask();
+        Runnable retry = () -> routeByKey(call, request, task.getQueue(), task.getOrderingKey(), task.getTaskKey());
+        return router.createSubrequest(
+                call,
+                createRowRequest(call, request, route, task.getOrderingKey(), task.getTaskKey()),
+                requestId,
+                directory.createPartitionHandler(call, List.of(task.getQueue()), retry, reply));
     }
 
     public void enqueueTasks(Call call, Request request) {

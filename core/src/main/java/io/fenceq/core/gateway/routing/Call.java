@@ -49,7 +49,7 @@ public final class Call {
         this(principal, context.getNanos() + TIMEOUT_NANOS, id, callback);
     }
 
-    private Call(Principal principal, long deadlineNanos, int id, Consumer<Response> callback) {
+    public Call(Principal principal, long deadlineNanos, int id, Consumer<Response> callback) {
         this.id = id;
         this.principal = principal;
         this.deadlineNanos = deadlineNanos;

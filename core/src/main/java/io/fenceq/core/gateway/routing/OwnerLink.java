@@ -4,7 +4,6 @@ import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.common.FrameWriter;
-import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.membership.OwnerThread;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.core.proto.GatewayFrame;
@@ -15,11 +14,14 @@ import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.wire.FieldReader;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of its link to one owner. It closes if the owner is silent while something awaits its answer. */
@@ -52,7 +54,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
 
     private final Router router;
     private final FrameWriter<GatewayFrame, GatewayFrame.Builder> writer;
-    private final Long2ObjectMap<Router.Subrequest> subrequestsById = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<Router.SentRequest> subrequestsById = new Long2ObjectLinkedOpenHashMap<>();
     private final EnqueueThrottle<PartitionId> throttle = new EnqueueThrottle<>(SENT_PER_ACCEPTED_TASK);
     private int silentCheckCount;
     private int idleCheckCount;
@@ -101,11 +103,26 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         }
         subrequestsById.put(subrequest.request.getId(), subrequest);
         ShardRequest.Builder copy = subrequest.request.toBuilder().setIsInDoubt(subrequest.call.isInDoubt);
-        if (hasReceivedFrame)
-            copy.setDeadlineMillis(subrequest.call.deadlineNanos / MILLISECOND + ownerClockOffsetMillis);
+        if (hasReceivedFrame) copy.setDeadlineMillis(getOwnerDeadlineMillis(subrequest));
         ShardRequest request = copy.build();
         writer.appendUrgent(0);
         writer.appendEncoded(0).writeDelimitedMessage(request);
+    }
+
+    boolean trySendCall(EncodedCall call, long requestId) {
+        if (!hasReceivedFrame) return false;
+        if (call.route != null
+                && throttle.isActive()
+                && !throttle.tryAcquirePermit(new PartitionId(call.route.queueId(), call.shard), getMillis()))
+            return false;
+        subrequestsById.put(requestId, call);
+        writer.appendUrgent(0);
+        FieldWriter output = writer.appendEncoded(0);
+        int lengthOffset = output.beginDelimitedMessage();
+        router.writeRequest(call, requestId, output);
+        output.writePresentVarint(ShardRequest.DEADLINE_MILLIS_FIELD_NUMBER, getOwnerDeadlineMillis(call));
+        output.endMessage(lengthOffset);
+        return true;
     }
 
     @Override
@@ -123,19 +140,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         idleCheckCount = 0;
         router.observeViewVersion(frame.getViewVersion());
         router.getListener().onHandOuts(this, frame);
-        for (ShardResponse response : PeerFrames.parseResponses(frame)) {
-            Router.Subrequest subrequest = subrequestsById.remove(response.getId());
-            if (subrequest == null) continue;
-            if ((response.getIsQueueThrottled() || throttle.isActive())
-                    && Enqueues.countTasks(subrequest.request.getRequest()) > 0) {
-                throttle.recordResponse(
-                        new PartitionId(subrequest.request),
-                        subrequest.request.getRequest(),
-                        response.getIsQueueThrottled() ? response.getResponse() : null,
-                        getMillis());
-            }
-            router.handleResponse(subrequest, response);
-        }
+        router.context.writers.readFields(frame.getResponses(), this::handleResponses);
         router.getListener().onAnnouncements(this, frame);
     }
 
@@ -151,26 +156,22 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         writer.close();
         router.failures.recordFailure(incarnation, silentCheckCount);
         router.removeLink(this);
-        List<Router.Subrequest> subrequests = List.copyOf(subrequestsById.values());
+        List<Router.Subrequest> subrequests = findSubrequests(request -> true);
         subrequestsById.clear();
         subrequests.forEach(router::retryUncertainSubrequest);
     }
 
     void checkDeadlines() {
         long nowNanos = router.context.getNanos();
-        List<Router.Subrequest> expiredSubrequests = new ArrayList<>();
-        subrequestsById
-                .values()
-                .removeIf(
-                        subrequest -> subrequest.call.deadlineNanos <= nowNanos && expiredSubrequests.add(subrequest));
+        List<Router.Subrequest> expiredSubrequests = findSubrequests(request -> request.getDeadlineNanos() <= nowNanos);
+        for (Router.Subrequest subrequest : expiredSubrequests) subrequestsById.remove(subrequest.request.getId());
         for (Router.Subrequest subrequest : expiredSubrequests) {
             subrequest.call.isInDoubt = true;
             Router.failSubrequest(subrequest);
         }
         boolean isIdle = hasReceivedFrame && subrequestsById.isEmpty() && attachment.isIdle();
-        for (Router.Subrequest subrequest : subrequestsById.values()) {
-            if (subrequest.isAbandonedEnqueue())
-                append().addAbandonedEnqueueIds(AdmissionControl.getEnqueueId(subrequest.request));
+        for (Router.Subrequest subrequest : findSubrequests(Router.SentRequest::isAbandonedEnqueue)) {
+            append().addAbandonedEnqueueIds(AdmissionControl.getEnqueueId(subrequest.request));
         }
         if (isIdle
                 && silentCheckCount == 0
@@ -179,6 +180,48 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount >= router.failures.timeout.getCheckCount()) close();
         else if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordSilentLink();
+    }
+
+    private void handleResponses(FieldReader input) {
+        for (var response = new ResponseReader(input); response.readNext(); ) {
+            Router.SentRequest request = subrequestsById.remove(response.id);
+            if (request instanceof EncodedCall call && response.isPlainResult()) {
+                if (call.route != null && throttle.isActive())
+                    throttle.recordResponse(new PartitionId(call.route.queueId(), call.shard), 1, null, getMillis());
+                router.observeResponse(call.shard, response.tenureEpoch, response.historyId);
+                call.finishCall(input.getArray(), response.resultOffset, response.resultLength);
+            } else if (request != null) {
+                handleResponse(request.toSubrequest(response.id), response.toMessage());
+            }
+        }
+    }
+
+    private void handleResponse(Router.Subrequest subrequest, ShardResponse response) {
+        if ((response.getIsQueueThrottled() || throttle.isActive())
+                && Enqueues.countTasks(subrequest.request.getRequest()) > 0) {
+            throttle.recordResponse(
+                    new PartitionId(subrequest.request),
+                    subrequest.request.getRequest(),
+                    response.getIsQueueThrottled() ? response.getResponse() : null,
+                    getMillis());
+        }
+        router.handleResponse(subrequest, response);
+    }
+
+    /** Converts the encoded calls among the matching requests. */
+    private List<Router.Subrequest> findSubrequests(Predicate<Router.SentRequest> condition) {
+        List<Router.Subrequest> subrequests = new ArrayList<>();
+        for (Long2ObjectMap.Entry<Router.SentRequest> entry : subrequestsById.long2ObjectEntrySet()) {
+            if (!condition.test(entry.getValue())) continue;
+            Router.Subrequest subrequest = entry.getValue().toSubrequest(entry.getLongKey());
+            entry.setValue(subrequest);
+            subrequests.add(subrequest);
+        }
+        return subrequests;
+    }
+
+    private long getOwnerDeadlineMillis(Router.SentRequest request) {
+        return request.getDeadlineNanos() / MILLISECOND + ownerClockOffsetMillis;
     }
 
     private @Nullable Response acquirePermits(ShardRequest request) {

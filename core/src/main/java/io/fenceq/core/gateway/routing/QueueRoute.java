@@ -7,6 +7,7 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Partitioning;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.DataLossMarker;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -49,6 +50,15 @@ public record QueueRoute(
     public ShardRequest.Builder addQueueTo(ShardRequest.Builder request) {
         if (lazyQueue != null) request.addLazyQueues(lazyQueue);
         return request.addQueueIds(queueId).setGroupId(groupId);
+    }
+
+    /** Like {@link #addQueueTo}, for an encoded request. */
+    void writeQueueTo(FieldWriter request) {
+        int lengthOffset = request.beginMessage(ShardRequest.QUEUE_IDS_FIELD_NUMBER);
+        request.writeRawVarint(queueId);
+        request.endMessage(lengthOffset);
+        request.writeVarint(ShardRequest.GROUP_ID_FIELD_NUMBER, groupId);
+        if (lazyQueue != null) request.writeMessage(ShardRequest.LAZY_QUEUES_FIELD_NUMBER, lazyQueue);
     }
 
     public int getShard(int partition) {

@@ -16,6 +16,7 @@ import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.wire.FieldWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -53,8 +54,18 @@ public final class Router {
         void onAnnouncements(OwnerLink link, OwnerFrame frame);
     }
 
+    /** What a link keeps of a request until its response. */
+    abstract static class SentRequest {
+        abstract long getDeadlineNanos();
+
+        abstract boolean isAbandonedEnqueue();
+
+        /** The caller must replace this object by the result. */
+        abstract Subrequest toSubrequest(long requestId);
+    }
+
     /** A request that awaits its response or its next try. */
-    static final class Subrequest {
+    public static final class Subrequest extends SentRequest {
         final Call call;
         final ShardRequest request;
         private final Consumer<ShardResponse> onResponse;
@@ -67,6 +78,17 @@ public final class Router {
             this.onResponse = onResponse;
         }
 
+        @Override
+        long getDeadlineNanos() {
+            return call.deadlineNanos;
+        }
+
+        @Override
+        Subrequest toSubrequest(long requestId) {
+            return this;
+        }
+
+        @Override
         boolean isAbandonedEnqueue() {
             return call.caller.isDisconnected() && Enqueues.countTasks(request.getRequest()) > 0;
         }
@@ -123,8 +145,42 @@ public final class Router {
 
     /** Calls {@code onResponse} with a result or PARTITION_OUTDATED. Any other outcome fails {@code call}. */
     public void send(Call call, ShardRequest.Builder request, Consumer<ShardResponse> onResponse) {
-        request.setTransitMillis(call.transitMillis)
-                .setCallIdPrefix(Long.hashCode(membership.getIncarnation() + gatewayIndex));
+        sendSubrequest(createSubrequest(call, request, nextRequestId++, onResponse));
+    }
+
+    /** Returns false, and sends nothing, if {@code call} would have to wait or may be refused. */
+    public boolean trySend(EncodedCall call) {
+        OwnerLink link = openLinkOfShard(call.shard);
+        if (link == null || call.isAbandonedEnqueue() || !link.trySendCall(call, nextRequestId)) return false;
+        nextRequestId++;
+        return true;
+    }
+
+    /** Writes the {@code ShardRequest} that {@link #createSubrequest} creates when {@code call} is converted. */
+    void writeRequest(EncodedCall call, long requestId, FieldWriter output) {
+        output.writeVarint(ShardRequest.ID_FIELD_NUMBER, requestId);
+        output.writeVarint(ShardRequest.SHARD_FIELD_NUMBER, call.shard);
+        if (call.route != null) call.route.writeQueueTo(output);
+        else if (Permissions.isRestricted(call.getPrincipal()))
+            output.writeMessage(
+                    ShardRequest.CALLER_FIELD_NUMBER,
+                    describeCaller(call.getPrincipal()).build());
+        output.writePresentBytes(ShardRequest.REQUEST_FIELD_NUMBER, call.request, 0, call.request.length);
+        output.writeLength(ShardRequest.CALL_IDS_FIELD_NUMBER, Integer.BYTES);
+        output.writeRawFixed32(call.callId);
+        output.writeVarint(ShardRequest.TRANSIT_MILLIS_FIELD_NUMBER, call.transitMillis);
+        output.writeFixed32(ShardRequest.CALL_ID_PREFIX_FIELD_NUMBER, getCallIdPrefix());
+        if (call.shard == Context.CATALOG_SHARD && !histories.getSeenIds().isEmpty()) {
+            output.writeLength(
+                    ShardRequest.SEEN_HISTORY_IDS_FIELD_NUMBER,
+                    Long.BYTES * histories.getSeenIds().size());
+            histories.getSeenIds().forEach(output::writeRawFixed64);
+        }
+    }
+
+    public Subrequest createSubrequest(
+            Call call, ShardRequest.Builder request, long requestId, Consumer<ShardResponse> onResponse) {
+        request.setTransitMillis(call.transitMillis).setCallIdPrefix(getCallIdPrefix());
         if (call.callOrder != null)
             request.setCallOrder(call.callOrder).setIsFromOtherHistory(histories.isFromOtherHistory(call.callOrder));
         if (request.getShard() == Context.CATALOG_SHARD
@@ -136,7 +192,7 @@ public final class Router {
                 && Permissions.needsCaller(call.principal, request.getRequest())) {
             request.setCaller(describeCaller(call.principal));
         }
-        sendSubrequest(new Subrequest(call, request.setId(nextRequestId++).build(), onResponse));
+        return new Subrequest(call, request.setId(requestId).build(), onResponse);
     }
 
     public static Caller.Builder describeCaller(Principal principal) {
@@ -190,10 +246,12 @@ public final class Router {
                 && (highestPeerViewVersion > membership.getView().version() || failures.haveAllPeersFailed());
     }
 
+    void observeResponse(int shard, long tenureEpoch, long historyId) {
+        if (observeTenure(shard, tenureEpoch) && tenureEpoch > 0) histories.recordId(shard, historyId);
+    }
+
     void handleResponse(Subrequest subrequest, ShardResponse response) {
-        int shard = subrequest.request.getShard();
-        if (observeTenure(shard, response.getTenureEpoch()) && response.getTenureEpoch() > 0)
-            histories.recordId(shard, response.getHistoryId());
+        observeResponse(subrequest.request.getShard(), response.getTenureEpoch(), response.getHistoryId());
         switch (response.getRejection()) {
             case NOT_OWNER, TOO_EARLY -> delaySubrequest(subrequest);
             case IN_DOUBT -> retryUncertainSubrequest(subrequest);
@@ -230,10 +288,18 @@ public final class Router {
             failSubrequest(subrequest);
             return;
         }
-        OwnerThread owner = membership.getOwnerThread(subrequest.request.getShard());
-        OwnerLink link = owner == null ? null : openLink(owner);
+        OwnerLink link = openLinkOfShard(subrequest.request.getShard());
         if (link == null || !link.canSend(subrequest.request)) delaySubrequest(subrequest);
         else link.sendSubrequest(subrequest);
+    }
+
+    private @Nullable OwnerLink openLinkOfShard(int shard) {
+        OwnerThread owner = membership.getOwnerThread(shard);
+        return owner == null ? null : openLink(owner);
+    }
+
+    private int getCallIdPrefix() {
+        return Long.hashCode(membership.getIncarnation() + gatewayIndex);
     }
 
     private void delaySubrequest(Subrequest subrequest) {

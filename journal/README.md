@@ -21,6 +21,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [One core thread per broker](core-thread.md) | Hand-offs between threads |
 | [A gateway on each client thread](gateway-threads.md) | Taking the gateway off the owner's thread |
 | [Where the time goes, and pacing the event loops](event-loop-pacing.md) | Wake-ups against batch size |
+| [Requests pass the gateway as bytes](flat-gateway.md) | What the gateway keeps of a request |
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
 | [Spacing store requests](request-pacing.md) | When an owner sends a store request |
 | [Dispatch](dispatch.md) | Matching tasks and workers across brokers |

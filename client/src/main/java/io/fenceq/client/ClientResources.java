@@ -6,11 +6,9 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;
 import io.grpc.netty.shaded.io.netty.channel.IoHandlerFactory;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.SingleThreadIoEventLoop;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.FastThreadLocalThread;
-import io.grpc.netty.shaded.io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -26,12 +24,6 @@ public final class ClientResources implements AutoCloseable {
     private static final long QUIET_PERIOD_MILLIS = 100;
 
     private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
-
-    /**
-     * How long an event loop runs queued tasks before it reads its sockets again. With Netty's default of 1 s, a steady
-     * supply of calls keeps their responses unread until they time out, and stops the workers on that loop.
-     */
-    private static final long TASK_QUANTUM_MILLIS = 1;
 
     static {
         FrameLogFilter.install();
@@ -58,13 +50,7 @@ public final class ClientResources implements AutoCloseable {
         eventLoops = new MultiThreadIoEventLoopGroup(eventLoopCount, threadFactory, NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new SingleThreadIoEventLoop(
-                        this,
-                        executor,
-                        factory,
-                        Integer.MAX_VALUE,
-                        RejectedExecutionHandlers.reject(),
-                        TASK_QUANTUM_MILLIS);
+                return new ClientEventLoop(this, executor, factory);
             }
         };
     }

@@ -14,7 +14,16 @@ final class CallInbox {
     /** After this many, the event loop serves its sockets and timers, so a fast caller cannot starve the responses. */
     private static final int MAX_ACTIONS_PER_ITERATION = 512;
 
+    /**
+     * From this rate on, the event loop polls for actions, because a wake-up and a packet cost more than several calls
+     * do. See journal/client-cost.md.
+     */
+    static final int MIN_POLLED_ACTIONS_PER_MILLISECOND = 8;
+
+    private static final long POLL_INTERVAL_MILLIS = 1;
+
     private final ClientEnvironment environment;
+    private final RateThreshold pollingThreshold;
     private final Object lock = new Object();
     private final ArrayDeque<Runnable> actions = new ArrayDeque<>();
     private boolean isScheduled;
@@ -22,6 +31,7 @@ final class CallInbox {
 
     CallInbox(ClientEnvironment environment) {
         this.environment = environment;
+        this.pollingThreshold = new RateThreshold(MIN_POLLED_ACTIONS_PER_MILLISECOND, environment.getTimeMillis());
     }
 
     void add(Runnable action) {
@@ -59,15 +69,19 @@ final class CallInbox {
 
     private void runActions() {
         List<Runnable> batch = new ArrayList<>();
+        long nowMillis = environment.getTimeMillis();
         boolean hasMore;
+        boolean isPolling;
         synchronized (lock) {
             if (actions.size() >= MAX_ACTIONS) lock.notifyAll();
             while (!actions.isEmpty() && batch.size() < MAX_ACTIONS_PER_ITERATION) batch.add(actions.remove());
             hasMore = !actions.isEmpty();
-            isScheduled = hasMore;
+            // An empty poll ends the polling, so the first call after a gap is not delayed.
+            isPolling = pollingThreshold.recordEvents(batch.size(), nowMillis) && !batch.isEmpty();
+            isScheduled = hasMore || isPolling;
         }
         // Unlike execute, this does not run within the current iteration.
-        if (hasMore) environment.schedule(0, this::runActions);
+        if (hasMore || isPolling) environment.schedule(hasMore ? 0 : POLL_INTERVAL_MILLIS, this::runActions);
         batch.forEach(Runnable::run);
     }
 }

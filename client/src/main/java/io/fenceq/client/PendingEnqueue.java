@@ -21,6 +21,8 @@ final class PendingEnqueue {
     final long deadlineMillis;
     final CompletableFuture<EnqueueTaskResponse> result;
 
+    private final TaskId taskId;
+
     State state = State.WAITING;
 
     /** The index among all keyed enqueues of the client, in call order. */
@@ -40,12 +42,13 @@ final class PendingEnqueue {
 
     PendingEnqueue(EnqueueTaskRequest task, long deadlineMillis, CompletableFuture<EnqueueTaskResponse> result) {
         this.task = task;
+        this.taskId = new TaskId(task.getQueue(), task.getOrderingKey(), task.getTaskKey());
         this.deadlineMillis = deadlineMillis;
         this.result = result;
     }
 
     TaskId getTaskId() {
-        return new TaskId(task.getQueue(), task.getOrderingKey(), task.getTaskKey());
+        return taskId;
     }
 
     String getQueue() {

@@ -1,26 +1,43 @@
 package io.fenceq.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A task to enqueue. Immutable. */
 public final class TaskRequest {
-    private final EnqueueTaskRequest task;
+    private final String taskKey;
+    private final @Nullable ByteString payload;
+    private final @Nullable String orderingKey;
 
-    private TaskRequest(EnqueueTaskRequest.Builder task) {
-        this.task = task.build();
+    /** The other fields, and those above that are null. Most tasks have none, so their message is never copied. */
+    private final EnqueueTaskRequest options;
+
+    private TaskRequest(
+            String taskKey, @Nullable ByteString payload, @Nullable String orderingKey, EnqueueTaskRequest options) {
+        this.taskKey = taskKey;
+        this.payload = payload;
+        this.orderingKey = orderingKey;
+        this.options = options;
+    }
+
+    private TaskRequest withOptions(EnqueueTaskRequest.Builder newOptions) {
+        return new TaskRequest(taskKey, payload, orderingKey, newOptions.build());
     }
 
     /** Enqueueing the same queue, ordering key and {@code taskKey} again creates no second task. */
     public static TaskRequest of(String taskKey, ByteString payload) {
-        return new TaskRequest(EnqueueTaskRequest.newBuilder()
-                .setTaskKey(checkUnicode("taskKey", taskKey))
-                .setPayload(payload));
+        return new TaskRequest(
+                checkUnicode("taskKey", taskKey),
+                requireNonNull(payload, "payload"),
+                null,
+                EnqueueTaskRequest.getDefaultInstance());
     }
 
     public static TaskRequest of(String taskKey, byte[] payload) {
@@ -34,11 +51,11 @@ public final class TaskRequest {
 
     /** Tasks with one ordering key, in all queues of an ordering group, are handled one at a time and in order. */
     public TaskRequest withOrderingKey(String orderingKey) {
-        return new TaskRequest(task.toBuilder().setOrderingKey(checkUnicode("orderingKey", orderingKey)));
+        return new TaskRequest(taskKey, payload, checkUnicode("orderingKey", orderingKey), options);
     }
 
     public TaskRequest withHeader(String name, String value) {
-        return new TaskRequest(task.toBuilder().putHeaders(name, value));
+        return withOptions(options.toBuilder().putHeaders(name, value));
     }
 
     /**
@@ -46,17 +63,17 @@ public final class TaskRequest {
      * Task#traceContext}. Other entries and invalid values are ignored.
      */
     public TaskRequest withTraceContext(Map<String, String> carrier) {
-        return new TaskRequest(task.toBuilder().putAllHeaders(TraceHeaders.filterHeaders(carrier)));
+        return withOptions(options.toBuilder().putAllHeaders(TraceHeaders.filterHeaders(carrier)));
     }
 
     /** The task is not handed out before {@code delay} has passed, and holds its ordering key meanwhile. */
     public TaskRequest withDelay(Duration delay) {
-        return new TaskRequest(task.toBuilder().setDelayMillis(delay.toMillis()));
+        return withOptions(options.toBuilder().setDelayMillis(delay.toMillis()));
     }
 
     /** Instead of a delay: the task is not handed out before {@code runAt}, on the clock of its owner. */
     public TaskRequest withRunAt(Instant runAt) {
-        return new TaskRequest(task.toBuilder().setRunAt(toDueMillis(runAt)));
+        return withOptions(options.toBuilder().setRunAt(toDueMillis(runAt)));
     }
 
     /**
@@ -64,7 +81,7 @@ public final class TaskRequest {
      * then it delays no other task, and {@link FenceqAdmin} can reschedule, run or cancel it.
      */
     public TaskRequest withScheduleAt(Instant scheduleAt) {
-        return new TaskRequest(task.toBuilder().setScheduleAt(toDueMillis(scheduleAt)));
+        return withOptions(options.toBuilder().setScheduleAt(toDueMillis(scheduleAt)));
     }
 
     /** Rounds up, because a task never runs early. */
@@ -74,12 +91,15 @@ public final class TaskRequest {
 
     /** The inverse of {@link #toProto}. It ignores the request's queue. */
     public static TaskRequest fromProto(EnqueueTaskRequest request) {
-        return new TaskRequest(request.toBuilder().clearQueue());
+        return new TaskRequest(request.getTaskKey(), null, null, request);
     }
 
     /** Returns the request of the gRPC API, for example to store it. */
     public EnqueueTaskRequest toProto(String queue) {
-        return task.toBuilder().setQueue(queue).build();
+        EnqueueTaskRequest.Builder request = options.toBuilder().setQueue(queue).setTaskKey(taskKey);
+        if (payload != null) request.setPayload(payload);
+        if (orderingKey != null) request.setOrderingKey(orderingKey);
+        return request.build();
     }
 
     /** Protobuf encodes an unpaired surrogate as "?", which would make distinct keys equal. */

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both outcomes.
 final class ProducerPool implements AutoCloseable {
     private static final double MAX_RATE_PER_THREAD = 80_000;
+
+    /** Above this rate a thread sends the arrivals of each sleep together. The delay counts as send lag and latency. */
+    private static final double MAX_RATE_WITH_EXACT_SLEEPS = 50_000;
+
+    private static final long BATCHING_SLEEP_NANOS = 200_000;
+
     private static final long MAX_REPEAT_DELAY_NANOS = 2_000_000_000L;
     private static final double CONFLICTING_REPEAT_FRACTION = 0.1;
 
@@ -121,6 +127,7 @@ final class ProducerPool implements AutoCloseable {
 
     private void sendTasks(long startNanos, int threadIndex, int threadCount) {
         ArrivalSchedule.Cursor cursor = schedule.createCursor(startNanos);
+        long minSleepNanos = context.workload().ratePerSecond() > MAX_RATE_WITH_EXACT_SLEEPS ? BATCHING_SLEEP_NANOS : 0;
         while (true) {
             int producerIndex = cursor.moveToNextArrival();
             if (producerIndex % threadCount != threadIndex && cursor.getScheduledNanos() < endNanos) {
@@ -129,7 +136,7 @@ final class ProducerPool implements AutoCloseable {
             TaskDescription task = cursor.createTask();
             long nowNanos;
             while ((nowNanos = System.nanoTime()) < Math.min(task.scheduledNanos(), endNanos)) {
-                LockSupport.parkNanos(Math.min(task.scheduledNanos(), endNanos) - nowNanos);
+                LockSupport.parkNanos(Math.max(minSleepNanos, Math.min(task.scheduledNanos(), endNanos) - nowNanos));
             }
             if (task.scheduledNanos() >= endNanos) {
                 return;

@@ -11,23 +11,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
 
 /** The counters and histograms of a run. Any thread records without blocking; one thread at a time reads. */
 final class RunStatistics implements DispatchListener {
     /** The latencies of tasks scheduled inside and outside the measured window. */
     private static final class LatencySeries {
-        final Recorder measuredRecorder = Latency.createRecorder();
-        final Recorder unmeasuredRecorder = Latency.createRecorder();
+        final StripedRecorder measuredRecorder = new StripedRecorder();
+        final StripedRecorder unmeasuredRecorder = new StripedRecorder();
         final Histogram measuredTotal = Latency.createHistogram();
-        final Histogram scratch = Latency.createHistogram();
         final Histogram interval = Latency.createHistogram();
 
         Percentiles collectInterval() {
-            measuredRecorder.getIntervalHistogramInto(interval);
+            interval.reset();
+            measuredRecorder.drainInto(interval);
             measuredTotal.add(interval);
-            unmeasuredRecorder.getIntervalHistogramInto(scratch);
-            interval.add(scratch);
+            unmeasuredRecorder.drainInto(interval);
             return Percentiles.of(interval);
         }
     }
@@ -115,7 +113,7 @@ final class RunStatistics implements DispatchListener {
     /** {@code originNanos} decides whether the value belongs to the measured window. */
     private void recordLatency(Latency latency, long originNanos, long nanos) {
         LatencySeries target = getSeries(latency);
-        Recorder recorder = isMeasured(originNanos) ? target.measuredRecorder : target.unmeasuredRecorder;
+        StripedRecorder recorder = isMeasured(originNanos) ? target.measuredRecorder : target.unmeasuredRecorder;
         recorder.recordValue(Latency.toMicros(nanos));
     }
 

@@ -29,4 +29,20 @@ class RunStatisticsTest {
         assertEquals(Double.POSITIVE_INFINITY, dispatch.p99());
         assertEquals(49, statistics.getCount(Counter.MEASURED_WAITED));
     }
+
+    @Test
+    void countsTheLatenciesOfAllThreadsOnce() throws InterruptedException {
+        var statistics = new RunStatistics();
+        statistics.setMeasuredWindow(0, 1);
+        var task = new TaskDescription(0, 0, 0, 0, 0);
+        for (int index = 1; index <= 40; index++) {
+            var thread = new Thread(() -> statistics.recordSend(task, 1_000));
+            thread.start();
+            thread.join();
+            if (index % 20 == 0) {
+                statistics.collectSecond(index / 20, false, List.of());
+            }
+        }
+        assertEquals(40, statistics.getHistograms().get(Latency.SEND_LAG).getTotalCount());
+    }
 }

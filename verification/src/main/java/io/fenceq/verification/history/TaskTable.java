@@ -20,7 +20,20 @@ final class TaskTable {
     private static final int STRIPE_COUNT = 1024;
 
     private static final class Stripe {
-        final Map<Integer, KeyHistory> keysByIndex = new HashMap<>();
+        private final Map<Integer, KeyHistory> keysByQuotient = new HashMap<>();
+
+        KeyHistory getOrAddKey(int keyIndex) {
+            return keysByQuotient.computeIfAbsent(computeQuotient(keyIndex), quotient -> new KeyHistory());
+        }
+
+        void removeKey(int keyIndex) {
+            keysByQuotient.remove(computeQuotient(keyIndex));
+        }
+
+        /** The key indexes of a stripe have the same low bits, so they would share few hash buckets. */
+        private static int computeQuotient(int keyIndex) {
+            return Math.floorDiv(keyIndex, STRIPE_COUNT);
+        }
     }
 
     private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
@@ -69,9 +82,7 @@ final class TaskTable {
         Stripe stripe = stripes[(int) ((hasKey ? description.keyIndex() : description.index()) % STRIPE_COUNT)];
         TaskHistory task;
         synchronized (stripe) {
-            KeyHistory key = hasKey
-                    ? stripe.keysByIndex.computeIfAbsent(description.keyIndex(), index -> new KeyHistory())
-                    : new KeyHistory();
+            KeyHistory key = hasKey ? stripe.getOrAddKey(description.keyIndex()) : new KeyHistory();
             key.unfinishedTaskCount++;
             task = new TaskHistory(description, stripe, key, nowNanos);
         }
@@ -188,7 +199,7 @@ final class TaskTable {
             }
         }
         if (--task.key.unfinishedTaskCount == 0) {
-            ((Stripe) task.lock).keysByIndex.remove(task.description.keyIndex());
+            ((Stripe) task.lock).removeKey(task.description.keyIndex());
         }
         // In this order, findTask always finds the task in one of the two.
         finishedTasks.addTask(task);

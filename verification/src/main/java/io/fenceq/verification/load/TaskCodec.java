@@ -134,11 +134,14 @@ final class TaskCodec {
     /** Returns random bytes that depend on the run and the task. */
     ByteString createPayload(long taskIndex) {
         var random = new SplittableRandom(runId ^ taskIndex);
-        var buffer = ByteBuffer.allocate(workload.payloadBytes() + Long.BYTES);
-        while (buffer.position() < workload.payloadBytes()) {
+        int byteCount = random.nextDouble() < workload.largePayloadFraction()
+                ? workload.largePayloadBytes()
+                : workload.payloadBytes();
+        var buffer = ByteBuffer.allocate(byteCount + Long.BYTES);
+        while (buffer.position() < byteCount) {
             buffer.putLong(workload.usesSqs() ? (random.nextLong() & TEXT_MASK) | TEXT_OFFSET : random.nextLong());
         }
-        return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, workload.payloadBytes());
+        return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, byteCount);
     }
 
     long parseTaskIndex(String taskKey) {

@@ -12,6 +12,8 @@ public record Workload(
         String name,
         double ratePerSecond,
         int payloadBytes,
+        int largePayloadBytes,
+        double largePayloadFraction,
         int warmupSeconds,
         int measuredSeconds,
         int drainTimeoutSeconds,
@@ -36,6 +38,8 @@ public record Workload(
                 name.matches("[A-Za-z0-9_-]{1,64}"), "name must be 1 to 64 of A-Z a-z 0-9 _ -, but is '%s'", name);
         checkRange("ratePerSecond", ratePerSecond, 0.1, 10_000_000);
         checkRange("payloadBytes", payloadBytes, 0, 1 << 20);
+        checkRange("largePayloadFraction", largePayloadFraction, 0, 1);
+        checkRange("largePayloadBytes", largePayloadBytes, largePayloadFraction > 0 ? payloadBytes : 0, 1 << 20);
         checkRange("warmupSeconds", warmupSeconds, 0, MAX_SECONDS);
         checkRange("measuredSeconds", measuredSeconds, 1, MAX_SECONDS);
         checkRange("drainTimeoutSeconds", drainTimeoutSeconds, 1, MAX_SECONDS);
@@ -195,6 +199,8 @@ public record Workload(
                 name,
                 newRate,
                 payloadBytes,
+                largePayloadBytes,
+                largePayloadFraction,
                 warmupSeconds,
                 measuredSeconds,
                 drainTimeoutSeconds,

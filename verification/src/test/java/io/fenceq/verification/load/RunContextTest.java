@@ -1,5 +1,7 @@
 package io.fenceq.verification.load;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -16,6 +18,8 @@ import io.fenceq.verification.workload.WorkloadReader;
 import io.netty.util.HashedWheelTimer;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,17 @@ class RunContextTest {
     void acceptsIntactTask() {
         assertNotNull(context.recordHandOut(task.build(), 0, true, HandOut.UNKNOWN_NANOS));
         assertEquals(0, context.checker().getViolations().getCount());
+    }
+
+    @Test
+    void createsLargePayloadsInTheConfiguredFraction() throws IOException {
+        var codec = new TaskCodec(WorkloadReader.parseWorkload("{}", Map.of("largePayloadFraction", "0.1")), 0);
+        Map<Integer, Long> countsBySize = LongStream.range(0, 10_000)
+                .boxed()
+                .collect(groupingBy(index -> codec.createPayload(index).size(), counting()));
+        assertEquals(Set.of(256, 2048), countsBySize.keySet());
+        // The tolerance is ten standard deviations.
+        assertEquals(1_000.0, countsBySize.getOrDefault(2048, 0L).doubleValue(), 300);
     }
 
     @Test

@@ -23,7 +23,8 @@ class WorkloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"reference", "shared-group", "peer", "peer-wide", "scale", "hot-key", "one-partition"})
+    @ValueSource(
+            strings = {"reference", "shared-group", "peer", "peer-wide", "peak", "scale", "hot-key", "one-partition"})
     void readsBundledWorkload(String name) throws IOException {
         assertEquals(name, readBundledWorkload(name, Map.of()).name());
     }

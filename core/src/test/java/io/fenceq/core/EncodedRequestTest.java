@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.PeerFrames;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.environment.BrokerOptions;
@@ -74,6 +75,8 @@ class EncodedRequestTest {
         for (EncodedRequest encoded : recognizedRequests) {
             Request request = encoded.toMessage();
             assertEquals(request.getSerializedSize(), encoded.length);
+            assertEquals(HeapSizes.estimateRequest(request), encoded.estimateHeapBytes());
+            assertEquals(request.hasCallOrder() ? request.getCallOrder() : null, encoded.getCallOrder());
             assertEquals(request.getId(), encoded.getId());
             assertEquals(request.hasTimeoutMillis(), encoded.hasTimeout());
             assertEquals(Receipt.parse(request.getCompleteTask().getReceipt()), encoded.getReceipt());
@@ -133,8 +136,10 @@ class EncodedRequestTest {
         sentRequests.clear();
         var frame = ClientFrame.newBuilder().setWorkerTimeMillis(1);
         for (int index = 0; index < 32; index++) {
-            frame.addRequests(createEnqueue(index))
-                    .addRequests(createCompletion(100 + index, index % SingleBroker.SHARD_COUNT));
+            Request.Builder enqueue = createEnqueue(index);
+            if (index % 2 == 0)
+                enqueue.getCallOrderBuilder().setAgeMillis(index).setHistoryId(5);
+            frame.addRequests(enqueue).addRequests(createCompletion(100 + index, index % SingleBroker.SHARD_COUNT));
         }
 
         broker.openStream(frames).onFrame(frame.build());
@@ -180,9 +185,14 @@ class EncodedRequestTest {
                     ? createCompletion(random.nextLong(), 0)
                     : createEnqueue(random.nextInt(300));
             if (random.nextBoolean()) request.setTimeoutMillis(random.nextInt());
+            if (random.nextInt(4) == 0) request.getCallOrderBuilder().setAgeMillis(random.nextInt(1_000));
             if (request.hasEnqueueTask()) {
                 var task = request.getEnqueueTaskBuilder().setTaskKey(keys.get(random.nextInt(keys.size())));
                 if (random.nextBoolean()) task.setOrderingKey(keys.get(random.nextInt(keys.size())));
+                for (int index = random.nextInt(50) == 0 ? 64 + random.nextInt(2) : random.nextInt(3);
+                        index > 0;
+                        index--) task.putHeaders("name-" + index, keys.get(random.nextInt(4)));
+                if (random.nextInt(200) == 0) task.putHeaders("large", "v".repeat(RequestValidator.MAX_HEADER_BYTES));
                 if (random.nextInt(10) == 0) task.clearPayload();
                 if (random.nextInt(10) == 0) task.setDelayMillis(-1);
             }

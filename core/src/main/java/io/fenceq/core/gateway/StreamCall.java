@@ -25,18 +25,21 @@ import org.jspecify.annotations.Nullable;
 final class StreamCall extends EncodedCall {
     private final ClientStream stream;
     private final long clientRequestId;
+    private final int heapBytes;
     private final boolean hasTimeout;
 
     private StreamCall(ClientStream stream, EncodedRequest request, @Nullable QueueRoute route, int shard) {
         super(
                 Arrays.copyOfRange(request.bytes, request.offset, request.offset + request.length),
                 route,
+                request.getCallOrder(),
                 shard,
                 stream.gateway.nextCallId,
                 stream.gateway.context.getNanos(),
                 route == null ? 0 : stream.gateway.getTransitMillis(stream.callerStatus));
         this.stream = stream;
         clientRequestId = request.getId();
+        heapBytes = request.estimateHeapBytes();
         hasTimeout = request.hasTimeout();
     }
 
@@ -44,7 +47,8 @@ final class StreamCall extends EncodedCall {
     static boolean tryStart(ClientStream stream, EncodedRequest request) {
         Gateway gateway = stream.gateway;
         String queue = request.getQueue();
-        if (!gateway.admission.hasCapacity(queue == null ? 0 : 1, queue == null, request.length)) return false;
+        if (!gateway.admission.hasCapacity(queue == null ? 0 : 1, queue == null, request.estimateHeapBytes()))
+            return false;
         StreamCall call = queue == null ? createCompletion(stream, request) : createEnqueue(stream, request, queue);
         if (call == null || !gateway.router.trySend(call)) return false;
         gateway.nextCallId++;
@@ -107,6 +111,7 @@ final class StreamCall extends EncodedCall {
         var call = new Call(stream.principal, startNanos + Call.TIMEOUT_NANOS, callId, callback);
         call.caller = stream.callerStatus;
         call.transitMillis = transitMillis;
+        call.callOrder = callOrder;
         return gateway.taskRequests.createSentSubrequest(call, parsed, route, requestId);
     }
 
@@ -124,7 +129,7 @@ final class StreamCall extends EncodedCall {
     }
 
     private void updateAdmission(int sign) {
-        stream.gateway.admission.update(route == null ? 0 : 1, route == null, request.length, sign);
+        stream.gateway.admission.update(route == null ? 0 : 1, route == null, heapBytes, sign);
         if (route != null) stream.gateway.queueShares.update(route.name(), sign, (long) sign * request.length);
     }
 }

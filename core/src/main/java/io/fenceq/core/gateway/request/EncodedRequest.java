@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.request;
 
+import static com.google.protobuf.CodedOutputStream.computeMessageSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
@@ -8,24 +9,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
+import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.protocol.Partitioning;
+import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.wire.FieldReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A valid enqueue of one task, or a completion, without further options. It is a range of its frame's array.
+ * A valid enqueue of one task, with at most an ordering key and headers, or a completion without a next step. It is a range of its frame's array.
  *
  * <p>This class refuses nothing. A request that it does not recognize is parsed and goes to {@link RequestValidator}.
  */
 public final class EncodedRequest {
     private static final byte[] STEP_PREFIX = StepKey.PREFIX.getBytes(UTF_8);
     private static final int ABSENT = -1;
+    private static final int MAX_CALL_ORDER_BYTES = 32;
+    private static final int MAP_KEY_FIELD_NUMBER = 1;
+    private static final int MAP_VALUE_FIELD_NUMBER = 2;
 
     public final byte[] bytes;
     public final int offset;
@@ -33,6 +41,8 @@ public final class EncodedRequest {
 
     private long id;
     private boolean hasTimeout;
+    private @Nullable CallOrder callOrder;
+    private @Nullable IntArrayList headerNameHashes;
     private @Nullable String queue;
     private @Nullable Receipt receipt;
     private int taskKeyOffset;
@@ -69,6 +79,15 @@ public final class EncodedRequest {
         return hasTimeout;
     }
 
+    public @Nullable CallOrder getCallOrder() {
+        return callOrder;
+    }
+
+    /** Equals {@link HeapSizes#estimateRequest}. */
+    public int estimateHeapBytes() {
+        return length + (headerNameHashes == null ? 0 : headerNameHashes.size() * HeapSizes.MAP_ENTRY_OVERHEAD_BYTES);
+    }
+
     /** Returns null for a completion. The name is not validated; only a valid one has a route. */
     public @Nullable String getQueue() {
         return queue;
@@ -102,6 +121,12 @@ public final class EncodedRequest {
                 case Request.ID_FIELD_NUMBER -> id = input.readVarint();
                 case Request.TIMEOUT_MILLIS_FIELD_NUMBER ->
                     timeoutBytes = computeUInt32Size(fieldNumber, Ints.saturatedCast(input.readVarint()));
+                case Request.CALL_ORDER_FIELD_NUMBER -> {
+                    int outerEndOffset = input.enterMessage();
+                    if (input.getRemainingBytes() > MAX_CALL_ORDER_BYTES) return false;
+                    callOrder = input.parseFrom(input.getPosition(), CallOrder.parser());
+                    input.exitMessage(outerEndOffset);
+                }
                 case Request.ENQUEUE_TASK_FIELD_NUMBER, Request.COMPLETE_TASK_FIELD_NUMBER -> {
                     int outerEndOffset = input.enterMessage();
                     int contentBytes =
@@ -117,12 +142,14 @@ public final class EncodedRequest {
         }
         hasTimeout = timeoutBytes > 0;
         int idBytes = id > 0 ? computeUInt64Size(Request.ID_FIELD_NUMBER, id) : 0;
-        return operationBytes > 0 && idBytes + timeoutBytes + operationBytes == length;
+        int orderBytes = callOrder == null ? 0 : computeMessageSize(Request.CALL_ORDER_FIELD_NUMBER, callOrder);
+        return operationBytes > 0 && idBytes + orderBytes + timeoutBytes + operationBytes == length;
     }
 
     /** Returns the size of the task's shortest encoding, or {@link #ABSENT} if the task is not recognized. */
     private int readTask(FieldReader input) {
         int payloadLength = ABSENT;
+        int headerBytes = 0;
         while (input.hasRemaining()) {
             int fieldNumber = input.readFieldNumber();
             if (!input.isLengthDelimited()) return ABSENT;
@@ -142,21 +169,49 @@ public final class EncodedRequest {
                     orderingKeyLength = valueLength;
                 }
                 case EnqueueTaskRequest.PAYLOAD_FIELD_NUMBER -> payloadLength = valueLength;
+                case EnqueueTaskRequest.HEADERS_FIELD_NUMBER -> {
+                    if (!readHeader(new FieldReader(bytes, valueOffset, valueLength))) return ABSENT;
+                    headerBytes += computeFieldSize(valueLength);
+                }
                 default -> {
                     return ABSENT;
                 }
             }
         }
         if (queue == null
+                || headerBytes > FieldChecks.MAX_HEADER_BYTES
                 || payloadLength == ABSENT
                 || payloadLength > RequestValidator.MAX_PAYLOAD_BYTES
                 || !isKey(taskKeyOffset, taskKeyLength)
                 || hasStepPrefix()
                 || (orderingKeyLength != ABSENT && !isKey(orderingKeyOffset, orderingKeyLength))) return ABSENT;
-        return computeFieldSize(queue.length())
+        return headerBytes
+                + computeFieldSize(queue.length())
                 + computeFieldSize(taskKeyLength)
                 + computeFieldSize(payloadLength)
                 + computeFieldSize(orderingKeyLength);
+    }
+
+    /** Returns false unless the entry is a name and a value in their shortest encoding, and the name's hash is new. */
+    private boolean readHeader(FieldReader entry) {
+        int entryBytes = entry.getRemainingBytes();
+        int nameLength = readText(entry, MAP_KEY_FIELD_NUMBER);
+        if (nameLength == ABSENT) return false;
+        int nameHash = ByteBuffer.wrap(bytes, entry.getPosition() - nameLength, nameLength)
+                .hashCode();
+        int valueLength = readText(entry, MAP_VALUE_FIELD_NUMBER);
+        if (headerNameHashes == null) headerNameHashes = new IntArrayList();
+        if (valueLength == ABSENT || headerNameHashes.contains(nameHash)) return false;
+        headerNameHashes.add(nameHash);
+        return headerNameHashes.size() <= FieldChecks.MAX_HEADERS
+                && computeFieldSize(nameLength) + computeFieldSize(valueLength) == entryBytes;
+    }
+
+    /** Returns the length of the next field, or {@link #ABSENT} unless it has {@code fieldNumber} and is UTF-8. */
+    private int readText(FieldReader input, int fieldNumber) {
+        if (!input.hasRemaining() || input.readFieldNumber() != fieldNumber) return ABSENT;
+        int textLength = input.readLength();
+        return Utf8.isWellFormed(bytes, input.skipBytes(textLength), textLength) ? textLength : ABSENT;
     }
 
     /** Like {@link #readTask}. */

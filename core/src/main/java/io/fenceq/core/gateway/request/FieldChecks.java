@@ -20,7 +20,7 @@ final class FieldChecks {
     static final int MAX_KEY_BYTES = 512;
     static final int MAX_NAME_LENGTH = 255;
     private static final int MAX_SELECTORS = 1_000;
-    private static final int MAX_HEADERS = 64;
+    static final int MAX_HEADERS = 64;
     static final int MAX_HEADER_BYTES = 64 << 10;
     private static final int MAX_SHOWN_CODE_POINTS = 600;
     private static final long MIN_LEASE_MILLIS = 100;

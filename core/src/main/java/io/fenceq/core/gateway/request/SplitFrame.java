@@ -3,7 +3,7 @@ package io.fenceq.core.gateway.request;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.wire.FieldReader;
-import io.fenceq.protocol.wire.FieldWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +18,11 @@ public final class SplitFrame {
     }
 
     /** {@code fieldOffset} is that of the request's tag, and {@code index} counts all requests of the frame. */
-    private record Entry(EncodedRequest request, int fieldOffset, int index) {}
+    private record Entry(EncodedRequest request, int fieldOffset, int index) {
+        int getEndOffset() {
+            return request.offset + request.length;
+        }
+    }
 
     /** The frame without its encoded requests. */
     public final ClientFrame remainder;
@@ -44,14 +48,16 @@ public final class SplitFrame {
     public static SplitFrame split(byte[] bytes, int offset, int length, FrameParser parser) {
         List<Entry> entries = findEntries(bytes, offset, length);
         if (entries.isEmpty()) return new SplitFrame(parser.parseFrame(bytes, offset, length), entries);
-        var remainder = new FieldWriter();
+        int remainderBytes = length;
+        for (Entry entry : entries) remainderBytes -= entry.getEndOffset() - entry.fieldOffset;
+        var remainder = ByteBuffer.allocate(remainderBytes);
         int position = offset;
         for (Entry entry : entries) {
-            remainder.writeRawBytes(bytes, position, entry.fieldOffset - position);
-            position = entry.request.offset + entry.request.length;
+            remainder.put(bytes, position, entry.fieldOffset - position);
+            position = entry.getEndOffset();
         }
-        remainder.writeRawBytes(bytes, position, offset + length - position);
-        return new SplitFrame(parser.parseFrame(remainder.getArray(), 0, remainder.size()), entries);
+        remainder.put(bytes, position, offset + length - position);
+        return new SplitFrame(parser.parseFrame(remainder.array(), 0, remainderBytes), entries);
     }
 
     public int countRequests() {

@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway.routing;
 
 import io.fenceq.core.access.Principal;
+import io.fenceq.protocol.v1.CallOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,23 @@ public abstract class EncodedCall extends Router.SentRequest {
     /** Null for a completion. */
     protected final @Nullable QueueRoute route;
 
+    protected final @Nullable CallOrder callOrder;
     protected final int callId;
     protected final long startNanos;
     protected final long transitMillis;
     final int shard;
 
     protected EncodedCall(
-            byte[] request, @Nullable QueueRoute route, int shard, int callId, long startNanos, long transitMillis) {
+            byte[] request,
+            @Nullable QueueRoute route,
+            @Nullable CallOrder callOrder,
+            int shard,
+            int callId,
+            long startNanos,
+            long transitMillis) {
         this.request = request;
         this.route = route;
+        this.callOrder = callOrder;
         this.shard = shard;
         this.callId = callId;
         this.startNanos = startNanos;

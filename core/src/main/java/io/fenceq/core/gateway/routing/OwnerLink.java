@@ -19,6 +19,7 @@ import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -211,7 +212,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     /** Converts the encoded calls among the matching requests. */
     private List<Router.Subrequest> findSubrequests(Predicate<Router.SentRequest> condition) {
         List<Router.Subrequest> subrequests = new ArrayList<>();
-        for (Long2ObjectMap.Entry<Router.SentRequest> entry : subrequestsById.long2ObjectEntrySet()) {
+        for (Long2ObjectMap.Entry<Router.SentRequest> entry : Long2ObjectMaps.fastIterable(subrequestsById)) {
             if (!condition.test(entry.getValue())) continue;
             Router.Subrequest subrequest = entry.getValue().toSubrequest(entry.getLongKey());
             entry.setValue(subrequest);

@@ -170,6 +170,11 @@ public final class Router {
         output.writeRawFixed32(call.callId);
         output.writeVarint(ShardRequest.TRANSIT_MILLIS_FIELD_NUMBER, call.transitMillis);
         output.writeFixed32(ShardRequest.CALL_ID_PREFIX_FIELD_NUMBER, getCallIdPrefix());
+        if (call.callOrder != null) {
+            output.writeMessage(ShardRequest.CALL_ORDER_FIELD_NUMBER, call.callOrder);
+            output.writeBool(
+                    ShardRequest.IS_FROM_OTHER_HISTORY_FIELD_NUMBER, histories.isFromOtherHistory(call.callOrder));
+        }
         if (call.shard == Context.CATALOG_SHARD && !histories.getSeenIds().isEmpty()) {
             output.writeLength(
                     ShardRequest.SEEN_HISTORY_IDS_FIELD_NUMBER,

@@ -81,7 +81,7 @@ One broker, one PostgreSQL 15 server with 1 GB of `shared_buffers`, the `peer` w
 A waiting task doubled the checkpoints' page accesses, from 33 to 67, because its rows are inserted and deleted. That is the work of storing a backlog, and the built-in store's cost rose as much.
 So with spare capacity, throughput did not fall. At twice the cost, the model of `ThroughputCollapseTest` keeps over half of its load too; its expected failure assumes three times.
 A load above half to two thirds of the database's capacity can still keep a backlog from draining. Two runs on a saturated machine fell behind before their pause, and so showed nothing.
-[Bad statistics](postgres-statistics-of-empty-table.md) and [old snapshots](postgres-old-snapshot.md) slowed the store far below its capacity; whether they caused the collapses above is unknown.
+[Bad statistics](bugs/postgresql/postgres-statistics-of-empty-table.md) and [old snapshots](bugs/postgresql/postgres-old-snapshot.md) slowed the store far below its capacity; whether they caused the collapses above is unknown.
 
 A checkpoint interval of 8 s was tried and rejected. One broker served 3,000 tasks/s for 30 s, on a machine with a load average of up to 130, so the CPU times are noisy. One run each.
 

@@ -102,7 +102,7 @@ added after this run.
 
 ## Private members
 
-`LibraryInternals` has every use, and refuses any release but 1.4.1 before a node starts. One starts an [election](machine-failover.md) without waiting for the timer, and three [restart timeouts on slow links](elections-on-slow-links.md). The other two stay for their measured gains:
+`LibraryInternals` has every use, and refuses any release but 1.4.1 before a node starts. One starts an [election](machine-failover.md) without waiting for the timer, and three [restart timeouts on slow links](bugs/raft/elections-on-slow-links.md). The other two stay for their measured gains:
 
 | Use | Gain |
 |---|---|

@@ -52,9 +52,9 @@ stopped node can be old too. Such a group waits for `store recover`, like any ot
 | Option | Result |
 |---|---|
 | Resume with a warning, as 0.3.0 did | A restore of all three reused task IDs and fencing tokens |
-| Resume, and let the leader raise the epochs to the highest clock value that the copies had saved, as 0.4.0 and 0.4.1 did | It needed three flags and two epochs in the vote record and four status fields, because replicas survey at different times and restart in between. Two further exceptions, for [small stores](early-copy-of-first-replica.md) and [silent peers](copies-from-before-growth.md), still left a loss: copies from before a growth resumed without the added replicas |
+| Resume, and let the leader raise the epochs to the highest clock value that the copies had saved, as 0.4.0 and 0.4.1 did | It needed three flags and two epochs in the vote record and four status fields, because replicas survey at different times and restart in between. Two further exceptions, for [small stores](bugs/store-disks/early-copy-of-first-replica.md) and [silent peers](bugs/store-disks/copies-from-before-growth.md), still left a loss: copies from before a growth resumed without the added replicas |
 | Begin every tenure at the clock's value | It would also cover block-level rollbacks, but makes every task ID 9 bytes long in rows and messages |
-| **Wait for an operator** | Chosen. It was first rejected because a `chown -R` also looked like a copy, which [no longer holds](chmod-makes-replicas-suspect.md). A move of all volumes at once costs one command |
+| **Wait for an operator** | Chosen. It was first rejected because a `chown -R` also looked like a copy, which [no longer holds](bugs/store-disks/chmod-makes-replicas-suspect.md). A move of all volumes at once costs one command |
 
 Three things remain of the old path:
 

@@ -22,7 +22,7 @@ which SQS accepts.
 The first design measured the window in shard time alone, like every other deadline. Shard time stops while a shard has no
 owner, which is right for a lease and wrong here: after an outage of an hour, a new message would be dropped. Wall time
 alone has the same fault when a clock is set back. So the window ends when either says so, and an error yields a duplicate
-rather than a loss ([since replaced](clock-jump-ends-deduplication-window.md)). On a real cluster, a repeat after 295 s returned the first message ID and one after 301 s was a second
+rather than a loss ([since replaced](bugs/tasks/clock-jump-ends-deduplication-window.md)). On a real cluster, a repeat after 295 s returned the first message ID and one after 301 s was a second
 message, with the first still queued.
 
 The row lives in the message group's partition. `DeduplicationScope=queue` therefore needs a single partition, which is

@@ -3,7 +3,7 @@ package io.fenceq.store.raft.consensus.disk;
 /**
  * The time that a replica adds to its timeouts while its disk is slow. A replica sends nothing while it saves a vote or
  * creates a segment, so timeouts that are shorter than a few such writes would depose every leader. Each replica writes
- * its generations once per second, which keeps the measurement current. Thread-safe. See journal/elections-on-slow-disks.md.
+ * its generations once per second, which keeps the measurement current. Thread-safe. See journal/bugs/raft/elections-on-slow-disks.md.
  */
 public final class SlowDiskAllowance {
     /** The fixed timeouts leave room for an election with faster writes. */

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * reports it back. A higher value than the replica's own can therefore only come from a later state of the disk, or from
  * its replacement. A generation advances only after a comparison with that peer, so restarts cannot hide a rollback.
  *
- * <p>A deterministic state machine for one thread. See journal/block-level-rollback.md.
+ * <p>A deterministic state machine for one thread. See journal/bugs/store-disks/block-level-rollback.md.
  */
 public final class Generations {
     /** Exceeds the advances of a lost disk that no answering peer has saved. */

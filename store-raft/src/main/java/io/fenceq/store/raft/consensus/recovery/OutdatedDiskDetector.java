@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares files that look intact with what the peers know about this replica. Each method returns a description of the
- * evidence that the disk is outdated, or null. See journal/block-level-rollback.md.
+ * evidence that the disk is outdated, or null. See journal/bugs/store-disks/block-level-rollback.md.
  */
 final class OutdatedDiskDetector {
     private final int group;

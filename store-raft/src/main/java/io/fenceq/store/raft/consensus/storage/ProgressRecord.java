@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * either current or has another {@link FileIdentity}.
  *
  * <p>Only a decrease is fsynced. After a power loss the record can therefore be behind the files, but never ahead of them.
- * Thread-safe. See journal/lost-log-end.md.
+ * Thread-safe. See journal/bugs/store-disks/lost-log-end.md.
  */
 final class ProgressRecord {
     private static final Pattern NAME_PATTERN = Pattern.compile("v(\\d{1,9})((?:-\\d{1,18})+)");

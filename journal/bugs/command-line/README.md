@@ -1,0 +1,11 @@
+# Bug notes: the command line
+
+Commands and settings. The [journal](../../README.md) lists the design decisions and the other subsystems.
+
+- [A repair command changed another ordering key's task](repair-command-ignores-ordering-key.md)
+- [A search that timed out reported a missing key](truncated-search-reports-not-found.md)
+- [Commands succeeded although their output was lost](unwritable-output-succeeds.md)
+- [`rate-limit delete` asked for no confirmation](unconfirmed-rate-limit-deletion.md)
+- [Settings were accepted but misread](misread-settings.md)
+- [The advised repeat of `key cancel` cancelled the next task](repeated-key-cancellation.md)
+- [The directory of a stopped cluster addressed another cluster](stopped-cluster-names-another.md)

@@ -1,0 +1,23 @@
+# Bug notes: dispatch and polls
+
+Matching tasks with streams and polls. The [journal](../../README.md) lists the design decisions and the other subsystems.
+
+- [A backlog starved the evicted queues of its selector](backlog-starves-evicted-queues.md)
+- [A poll returned a task whose lease had ended](poll-held-expired-lease.md)
+- [A poll returned nothing although a task was ready](poll-misses-ready-task.md)
+- [A poll returned nothing during a store outage](poll-is-empty-during-store-outage.md)
+- [A poll without a wait waits for a slow store group](poll-waits-for-slow-group.md)
+- [A poll's response exceeded its size limit](poll-size-limit.md)
+- [A repeated poll restored an expired lease](repeated-poll-revives-lease.md)
+- [A slow recall of credits cost a lost hand-out its attempt](slow-credit-recall-releases-task.md)
+- [A slow store group held every poll without a wait](poll-waits-for-slow-store-group.md)
+- [A stopped stream kept its slots during an outage](stopped-stream-keeps-slots.md)
+- [A stopped stream that was lost twice stranded a task](stopped-stream-lost-twice.md)
+- [A task was pushed after go_away](push-after-go-away.md)
+- [Closed pools delayed other pools' catalog look-ups](closed-pools-delay-look-ups.md)
+- [Concurrent polls returned nothing while tasks were being read](concurrent-polls-return-nothing.md)
+- [Eviction starved a queue with a rate limit](evicted-rate-limited-queue.md)
+- [Far beyond the limit on partitions, queues missed their turns](evicted-queue-misses-turns.md)
+- [In a backlog, messages per task grew with the number of brokers](announcements-grow-with-brokers.md)
+- [One store group could hold all worker slots](store-group-holds-worker-slots.md)
+- [Polls of many evicted, rate-limited queues failed](polls-of-evicted-rate-limited-queues.md)

@@ -1,0 +1,20 @@
+# Bug notes: overload and memory
+
+Admission control, throttling and the limits on heap and disk. The [journal](../../README.md) lists the design decisions and the other subsystems.
+
+- [A burst of unread streams exhausted a broker's heap](unread-stream-flood.md)
+- [A fill that outpaced the disk stopped every queue (partly open)](write-stall-during-fill.md)
+- [A replay of known task keys was throttled like retries](replay-throttled-as-retries.md)
+- [A surviving broker ran out of heap](owner-memory-after-takeover.md)
+- [A throughput collapse that remains](open-throughput-collapses.md)
+- [Admission control missed its limits on some seeds](admission-control-seeds.md)
+- [Admission control refused a load that fitted, after a store outage](refusals-outlast-store-outage.md)
+- [After an outage the oldest enqueues timed out while newer ones passed](old-enqueues-starved.md)
+- [Callers without a token exhausted a broker's heap](client-port-memory.md)
+- [Listings of a failed replica set stopped the timers of healthy shards](operation-memory-per-group.md)
+- [One stalled shard got other shards' completions refused](stalled-shard-fills-receipt-limit.md)
+- [Opening streams in bulk delayed other calls](stream-flood-delays-calls.md)
+- [Producers that retried without a budget kept brokers overloaded](unlimited-retries.md)
+- [Starved CPUs: a drained leader, low throughput, and no progress](starved-cpus.md)
+- [Timed-out requests filled the heap during a store outage](store-outage-heap.md)
+- [Waiting polls could get completions refused](polls-refuse-completions.md)

@@ -1,0 +1,19 @@
+# Bug notes: queue changes and repairs
+
+Pauses, purges, deletions, listings and repairs of tasks. The [journal](../../README.md) lists the design decisions and the other subsystems.
+
+- [A cancellation by ordering key cancelled later tasks](cancellation-by-key-cancels-later-tasks.md)
+- [A change was taken for the repeat of another one](change-id-omits-labels.md)
+- [A copy of a change with another timeout was applied again](change-copy-with-other-timeout.md)
+- [A dry run of a purge never ended](dry-run-of-purge.md)
+- [A listing returned, and a purge cancelled, a task of another queue](listing-returns-task-of-another-queue.md)
+- [A partly applied repair reported "not applied"](partial-repair-reports-not-applied.md)
+- [A purge deleted a step that arrived after it began](purge-deletes-later-step.md)
+- [A purge never ended if a partition was not resident](purge-of-evicted-partition.md)
+- [A queue that was reported as paused handed out tasks](unsynchronized-pause.md)
+- [A repair by filter reordered a key's tasks](repair-by-filter-reorders-key.md)
+- [A repair reported the successors that it had cancelled as refused](cancelled-successors-reported-refused.md)
+- [A retried deletion purged the queue that was created again](retried-deletion-purges-recreated-queue.md)
+- [A retry changed tasks that nobody had selected](retry-changes-unselected-tasks.md)
+- [An owner of 0.4.0 ignored a repair's conditions](old-owner-ignores-conditions.md)
+- [Long names were listed out of order](long-names-listed-out-of-order.md)

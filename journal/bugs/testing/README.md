@@ -1,0 +1,10 @@
+# Bug notes: tests and checkers
+
+Checks that missed a failure, and the test harness. The [journal](../../README.md) lists the design decisions and the other subsystems.
+
+- [Runs passed with a stall of some shards](stall-of-some-shards-passed.md)
+- [Runs passed with failed enqueues and stalls](runs-passed-with-failed-enqueues.md)
+- [The simulation excused every cancelled lease in a purged queue](checker-excused-leases-after-purge.md)
+- [The soak test did not judge its memory samples](soak-ignored-memory.md)
+- [Two disposable PostgreSQL servers could select the same port](local-postgres-port-collision.md)
+- [Two relaxed checks](relaxed-status-and-watermark-checks.md)

@@ -40,6 +40,13 @@ public final class MutationReader {
         return Byte.toUnsignedInt(encoded[offset + 1]);
     }
 
+    /** Returns the expiry of the valid mutation that starts at {@code offset}, as {@link #getExpiresAtMillis} does. */
+    public static long getExpiryAt(byte[] encoded, int offset) {
+        if (encoded[offset] != Mutations.EXPIRING_PUT) return Mutations.NEVER_EXPIRES;
+        int lengthOffset = getKeyOffsetAt(offset) + getKeyLengthAt(encoded, offset);
+        return (long) LONG.get(encoded, lengthOffset + Integer.BYTES + (int) INT.get(encoded, lengthOffset));
+    }
+
     /** Moves to the next mutation, or returns false at the end. Throws {@link IllegalArgumentException} if malformed. */
     public boolean readNext() {
         if (position == endOffset) return false;

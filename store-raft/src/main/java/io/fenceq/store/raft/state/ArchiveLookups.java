@@ -26,9 +26,8 @@ final class ArchiveLookups {
         this.shardTimeMillis = shardTimeMillis;
     }
 
-    /** Ignores a key that the archive's filters prove absent. */
     void addKey(int resultIndex, byte[] storedKey) {
-        if (archive.mayContain(storedKey)) lookups.add(new Lookup(resultIndex, storedKey));
+        lookups.add(new Lookup(resultIndex, storedKey));
     }
 
     boolean isEmpty() {

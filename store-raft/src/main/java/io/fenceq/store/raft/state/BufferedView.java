@@ -5,6 +5,7 @@ import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
+import io.fenceq.store.raft.state.archive.ArchiveView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,23 +32,35 @@ record BufferedView(
     private static final byte[] END_OF_SCANNED_KEYS = {(byte) Store.FIRST_UNSCANNED_KEY_BYTE};
     /** Stands for a value that is not read, because that may need a file. It is compared by identity. */
     private static final byte[] NEEDS_FILE = {};
+    /** Stands for a key that at most the archive holds. It is compared by identity. */
+    private static final byte[] NO_RECENT_ROW = {};
 
     /** Keeps a result within the limits of a store message, whatever the caller's {@code maxRows}. */
     private static final int MAX_SCAN_ROW_COUNT = 1 << 20;
 
     /** The result is unavailable if the values exceed {@link Store#MAX_REQUEST_BYTES}. */
     ReadResult getValues(List<byte[]> keys, ExecutorService lookupThreads) throws RocksDBException, IOException {
-        var lookups = new ArchiveLookups(database.getArchive().getView(), lease.shardTimeMillis());
+        ArchiveView archive = database.getArchive().getView();
+        var lookups = new ArchiveLookups(archive, lease.shardTimeMillis());
         List<byte @Nullable []> values = new ArrayList<>(keys.size());
         long valueBytes = 0;
         long[] hashes = new long[keys.size()];
-        for (int i = 0; i < hashes.length; i++) hashes[i] = Hashes.hashKey(shard, keys.get(i), 0, keys.get(i).length);
+        long[] archiveHashes = new long[keys.size()];
         for (int i = 0; i < hashes.length; i++) {
-            if (i % MutationBuffer.PREFETCH_COUNT == 0) {
-                int end = Math.min(hashes.length, i + MutationBuffer.PREFETCH_COUNT);
-                for (MutationBuffer buffer : buffers) buffer.prefetchSlots(hashes, i, end);
+            byte[] key = keys.get(i);
+            hashes[i] = Hashes.hashKey(shard, key, 0, key.length);
+            if (ArchivedKeys.isArchived(key[0]))
+                archiveHashes[i] = ArchiveView.hashKey(RowFormat.encodeKey(shard, key));
+        }
+        for (int i = 0; i < hashes.length; i++) {
+            if (i % MutationBuffer.PREFETCH_COUNT == 0) prefetchKeys(keys, hashes, archive, archiveHashes, i);
+            byte[] key = keys.get(i);
+            byte[] value = getRecentValue(key, hashes[i]);
+            if (value == NO_RECENT_ROW) {
+                value = null;
+                if (ArchivedKeys.isArchived(key[0]) && archive.mayContain(archiveHashes[i]))
+                    lookups.addKey(i, RowFormat.encodeKey(shard, key));
             }
-            byte[] value = getValue(keys.get(i), hashes[i], i, lookups);
             if (value == NEEDS_FILE || (!mayReadFiles && !lookups.isEmpty())) return ReadResult.UNAVAILABLE;
             valueBytes += value == null ? 0 : value.length;
             if (valueBytes > Store.MAX_REQUEST_BYTES) return ReadResult.UNAVAILABLE;
@@ -111,23 +124,31 @@ record BufferedView(
         return new ReadResult.Rows(lease.lastSequence(), rows, true);
     }
 
-    /** Returns null for a key that it adds to {@code lookups}. */
-    private byte @Nullable [] getValue(byte[] key, long hash, int resultIndex, ArchiveLookups lookups)
-            throws RocksDBException {
+    /** Loads the hash slots and filters of up to {@link MutationBuffer#PREFETCH_COUNT} keys into the CPU cache. */
+    private void prefetchKeys(List<byte[]> keys, long[] hashes, ArchiveView archive, long[] archiveHashes, int start) {
+        int end = Math.min(hashes.length, start + MutationBuffer.PREFETCH_COUNT);
+        int sum = 0;
+        for (int i = start; i < end; i++) {
+            byte firstKeyByte = keys.get(i)[0];
+            sum += database.getKeyFilter(RowFamily.forFirstKeyByte(firstKeyByte))
+                    .prefetchKey(hashes[i]);
+            if (ArchivedKeys.isArchived(firstKeyByte)) sum += archive.prefetchFilters(archiveHashes[i]);
+        }
+        for (int age = 0; age < buffers.size(); age++) sum += buffers.get(age).prefetchSlots(hashes, start, end);
+        Prefetches.consumeSum(sum);
+    }
+
+    /** Reads the buffers and RocksDB. Returns null for a deleted or expired row. */
+    private byte @Nullable [] getRecentValue(byte[] key, long hash) throws RocksDBException {
         for (MutationBuffer buffer : buffers) {
             int index = buffer.findMutation(hash, shard, key, 0, key.length, buffer.getLimit(endPosition));
             if (index != MutationBuffer.NONE) return buffer.getValue(index, lease.shardTimeMillis());
         }
-        StoredKeyFilter filter = database.getKeyFilter(RowFamily.forFirstKeyByte(key[0]));
-        byte[] storedKey = RowFormat.encodeKey(shard, key);
-        byte[] storedValue = null;
-        if (filter.mayContain(hash)) {
-            // Even a read of RocksDB's cache can wait for milliseconds.
-            if (!mayReadFiles) return NEEDS_FILE;
-            storedValue = database.getStoredValue(storedKey);
-        }
-        if (storedValue == null && ArchivedKeys.isArchived(key[0])) lookups.addKey(resultIndex, storedKey);
-        return RowFormat.decodeValue(storedValue, lease.shardTimeMillis());
+        if (!database.getKeyFilter(RowFamily.forFirstKeyByte(key[0])).mayContain(hash)) return NO_RECENT_ROW;
+        // Even a read of RocksDB's cache can wait for milliseconds.
+        if (!mayReadFiles) return NEEDS_FILE;
+        byte[] storedValue = database.getStoredValue(RowFormat.encodeKey(shard, key));
+        return storedValue == null ? NO_RECENT_ROW : RowFormat.decodeValue(storedValue, lease.shardTimeMillis());
     }
 
     private PriorityQueue<RunCursor> openRuns(byte[] fromKey, byte[] toKey) {

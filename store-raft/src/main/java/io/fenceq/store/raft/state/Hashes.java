@@ -11,12 +11,20 @@ final class Hashes {
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
     private static final long KEY_SEED = ThreadLocalRandom.current().nextLong();
+    private static final long HEAD_SEED = ThreadLocalRandom.current().nextLong();
+    private static final long TAIL_SEED = ThreadLocalRandom.current().nextLong();
 
     private Hashes() {}
 
     /** Returns the hash that all in-memory indexes share. It differs between processes. */
     static long hashKey(int shard, byte[] key, int keyOffset, int keyLength) {
-        return hashBytes(KEY_SEED + shard, key, keyOffset, keyLength);
+        if (keyLength < 2 * Long.BYTES || keyLength > 4 * Long.BYTES)
+            return hashBytes(KEY_SEED + shard, key, keyOffset, keyLength);
+        // The first and the last 16 bytes cover the key, and their products do not wait for each other.
+        int tailOffset = keyOffset + keyLength - 2 * Long.BYTES;
+        return mixBits(multiplyWords(key, keyOffset, KEY_SEED, HEAD_SEED)
+                ^ multiplyWords(key, tailOffset, TAIL_SEED, KEY_SEED)
+                ^ (shard << Byte.SIZE | keyLength));
     }
 
     static long hashBytes(long seed, byte[] bytes, int offset, int length) {
@@ -31,6 +39,12 @@ final class Hashes {
             lastWord = (long) LONG.get(bytes, endOffset - Long.BYTES);
         }
         return mixBits(mixBits(hash) ^ lastWord);
+    }
+
+    private static long multiplyWords(byte[] bytes, int offset, long firstSeed, long secondSeed) {
+        long first = (long) LONG.get(bytes, offset) ^ firstSeed;
+        long second = (long) LONG.get(bytes, offset + Long.BYTES) ^ secondSeed;
+        return first * second ^ Math.multiplyHigh(first, second);
     }
 
     private static long mixBits(long value) {

@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -7,6 +10,7 @@ import java.util.Arrays;
  * next bytes only among ties, so it reads a key a few times instead of once per comparison.
  */
 final class KeySorter {
+    private static final VarHandle CHUNK = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int INDEX_BITS = 28;
     private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
     private static final int CHUNK_BYTES = 4;
@@ -31,10 +35,14 @@ final class KeySorter {
     /** Sorts items whose keys have the same first {@code depth} bytes. */
     private static void sortRange(MutationBuffer buffer, long[] items, int from, int to, int depth) {
         if (to - from < 2) return;
+        int sum = 0;
         for (int i = from; i < to; i++) {
+            if ((i - from) % MutationBuffer.PREFETCH_COUNT == 0)
+                sum += prefetchChunks(buffer, items, i, Math.min(to, i + MutationBuffer.PREFETCH_COUNT), depth);
             int index = (int) (items[i] & INDEX_MASK);
             items[i] = readChunk(buffer, index, depth) << INDEX_BITS | index;
         }
+        Prefetches.consumeSum(sum);
         Arrays.sort(items, from, to);
         for (int start = from, end; start < to; start = end) {
             end = findEndOfTies(items, start, to);
@@ -43,13 +51,24 @@ final class KeySorter {
         }
     }
 
+    private static int prefetchChunks(MutationBuffer buffer, long[] items, int from, int to, int depth) {
+        int sum = 0;
+        for (int i = from; i < to; i++)
+            sum += buffer.getBytes()[buffer.getKeyOffset((int) (items[i] & INDEX_MASK)) + depth - 1];
+        return sum;
+    }
+
     private static long readChunk(MutationBuffer buffer, int index, int depth) {
         byte[] bytes = buffer.getBytes();
         int offset = buffer.getKeyOffset(index) + depth;
         int remainingLength = buffer.getKeyLength(index) - depth;
         long chunk = 0;
-        for (int i = 0; i < CHUNK_BYTES; i++)
-            chunk = chunk << 8 | (i < remainingLength ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
+        if (remainingLength >= CHUNK_BYTES) {
+            chunk = Integer.toUnsignedLong((int) CHUNK.get(bytes, offset));
+        } else {
+            for (int i = 0; i < CHUNK_BYTES; i++)
+                chunk = chunk << 8 | (i < remainingLength ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
+        }
         return chunk << LENGTH_BITS | Math.min(remainingLength, CHUNK_BYTES + 1);
     }
 

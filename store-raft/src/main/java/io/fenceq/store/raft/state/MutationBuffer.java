@@ -6,6 +6,7 @@ import io.fenceq.store.MutationReader;
 import io.fenceq.store.Mutations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,10 @@ final class MutationBuffer {
     static final int PREFETCH_COUNT = 32;
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final int MAX_CHAIN_COUNT = 1 << 16;
     private static final int EXPECTED_MUTATION_BYTES = 64;
+    private static final int EXPECTED_KEY_END_BYTES = 18;
     private static final int MIN_MUTATION_BYTES = 3;
 
     // The fields of one mutation in `fields`.
@@ -49,9 +52,6 @@ final class MutationBuffer {
     private int byteCount;
     private int mutationCount;
     private int indexedCount;
-    /** Keeps the compiler from removing the loads that prefetch. Its value has no meaning. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
 
     MutationBuffer(int byteCapacity) {
         this(byteCapacity, byteCapacity / EXPECTED_MUTATION_BYTES);
@@ -140,36 +140,24 @@ final class MutationBuffer {
 
     /** Adds the appended mutations to the hash index, which must precede the publication of their positions. */
     void indexNewMutations() {
-        while (indexedCount < mutationCount) {
-            int end = Math.min(mutationCount, indexedCount + PREFETCH_COUNT);
-            int sum = 0;
-            for (int index = indexedCount; index < end; index++)
-                sum += (int) slots[getFirstSlot(getUnindexedHash(index))];
-            for (int index = indexedCount; index < end; index++) {
-                int hash = getUnindexedHash(index);
-                long content = slots[getFirstSlot(hash)];
-                sum += bytes[getOffset((int) (content >>> 32) == hash ? Math.max(0, (int) content - 1) : index)];
-            }
-            consumePrefetched(sum);
-            while (indexedCount < end) indexMutation(indexedCount++);
-        }
+        while (indexedCount < mutationCount) indexChunk(Math.min(mutationCount, indexedCount + PREFETCH_COUNT));
     }
 
-    /** Loads {@link #PREFETCH_COUNT} of the mutations in {@code indexes}, from {@code start}, into the CPU cache. */
-    void prefetchMutations(int[] indexes, int start) {
+    /** Loads the mutations {@code indexes[start]} to {@code indexes[end - 1]} into the CPU cache. */
+    void prefetchMutations(int[] indexes, int start, int end) {
         int sum = 0;
-        for (int i = start; i < Math.min(indexes.length, start + PREFETCH_COUNT); i++) {
+        for (int i = start; i < end; i++) {
             int offset = getOffset(indexes[i]);
             sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_MUTATION_BYTES, bytes.length - 1)];
         }
-        consumePrefetched(sum);
+        Prefetches.consumeSum(sum);
     }
 
-    /** Loads the hash slots of {@code keyHashes[start]} to {@code keyHashes[end - 1]} into the CPU cache. */
-    void prefetchSlots(long[] keyHashes, int start, int end) {
+    /** Loads the hash slots of {@code keyHashes[start]} to {@code keyHashes[end - 1]} into the CPU cache. See {@link Prefetches}. */
+    int prefetchSlots(long[] keyHashes, int start, int end) {
         int sum = 0;
         for (int i = start; i < end; i++) sum += (int) slots[getFirstSlot((int) keyHashes[i])];
-        consumePrefetched(sum);
+        return sum;
     }
 
     /** Returns false if no mutation has a key with {@code keyHash}. It reads only the hash slots. */
@@ -241,10 +229,10 @@ final class MutationBuffer {
         return MutationReader.isDeleteAt(bytes, getOffset(index));
     }
 
-    /** Returns whether the put at {@code index} belongs in the archive. */
+    /** Returns whether the mutation at {@code index} is a put that belongs in the archive. */
     boolean isArchivedPut(int index) {
         return ArchivedKeys.isArchived((byte) getPrefix(index))
-                && readMutation(index).getExpiresAtMillis() != Mutations.NEVER_EXPIRES;
+                && MutationReader.getExpiryAt(bytes, getOffset(index)) != Mutations.NEVER_EXPIRES;
     }
 
     RowFamily getFamily(int index) {
@@ -298,6 +286,22 @@ final class MutationBuffer {
         return fields[FIELD_COUNT * index + PREVIOUS_VERSION];
     }
 
+    private void indexChunk(int end) {
+        int sum = 0;
+        for (int index = indexedCount; index < end; index++) sum += (int) slots[getFirstSlot(getUnindexedHash(index))];
+        for (int index = indexedCount; index < end; index++) {
+            int hash = getUnindexedHash(index);
+            long content = slots[getFirstSlot(hash)];
+            // A branch would be mispredicted for every other mutation, which discards the loads in progress.
+            int matchMask = (int) ((((content >>> 32) ^ Integer.toUnsignedLong(hash)) - 1) >> 63);
+            int offset = getOffset(Math.max(0, (int) content - 1) & matchMask);
+            sum += bytes[offset] + bytes[Math.min(offset + EXPECTED_KEY_END_BYTES, bytes.length - 1)];
+        }
+        Prefetches.consumeSum(sum);
+        for (int index = indexedCount; index < end; index++) indexMutation(index);
+        indexedCount = end;
+    }
+
     private void indexMutation(int index) {
         int hash = getUnindexedHash(index);
         int shard = getShard(index);
@@ -323,12 +327,19 @@ final class MutationBuffer {
         int index = (int) slotContent - 1;
         return (int) (slotContent >>> 32) == hash
                 && getShard(index) == shard
-                && compareKey(index, key, keyOffset, keyLength) == 0;
+                && getKeyLength(index) == keyLength
+                && isKeyEqual(getKeyOffset(index), key, keyOffset, keyLength);
     }
 
-    /** Almost never writes, so that readers do not take a cache line from the apply thread. */
-    private void consumePrefetched(int sum) {
-        if (sum == Integer.MIN_VALUE) prefetchSink = sum;
+    /** Reads only the key's cache lines, and is faster for short keys than the vector loads of {@link Arrays#equals}. */
+    private boolean isKeyEqual(int offset, byte[] key, int keyOffset, int keyLength) {
+        if (keyLength < Long.BYTES)
+            return Arrays.equals(bytes, offset, offset + keyLength, key, keyOffset, keyOffset + keyLength);
+        int last = keyLength - Long.BYTES;
+        long difference = (long) WORD.get(bytes, offset + last) ^ (long) WORD.get(key, keyOffset + last);
+        for (int i = 0; i < last; i += Long.BYTES)
+            difference |= (long) WORD.get(bytes, offset + i) ^ (long) WORD.get(key, keyOffset + i);
+        return difference == 0;
     }
 
     /** Up to 2,048 shards have their own chain for each first key byte below 32. */

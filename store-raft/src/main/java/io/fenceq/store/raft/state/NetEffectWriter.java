@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.fenceq.store.MutationReader;
 import io.fenceq.store.raft.state.archive.ArchiveBatch;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
@@ -46,41 +44,60 @@ final class NetEffectWriter {
             long horizonPosition,
             Metadata metadata)
             throws RocksDBException, IOException {
-        Selection selection = new Selection(buffer, fromIndex, limit, buffer.getLimit(horizonPosition));
-        selection.removeNeedlessDeletes();
+        var selection = new MutationSelection(database, buffer);
+        selection.addLastVersions(fromIndex, limit, buffer.getLimit(horizonPosition));
         for (int age = allBuffers.size() - 1; age >= 0; age--) {
             MutationBuffer other = allBuffers.get(age);
             if (other.getFirstPosition() > buffer.getFirstPosition())
                 selection.removeReplaced(other, other.getLimit(horizonPosition));
         }
-        int[] indexes = selection.addKeysToFilters();
-        // A memtable inserts sorted keys several times faster than random ones.
-        KeySorter.sortByKey(buffer, indexes);
+        selection.addKeysToFilters();
+        int[] indexes = selection.getSortedIndexes();
+        putCount.add(indexes.length - selection.getDeleteCount());
+        tombstoneCount.add((long) selection.getDeleteCount() + selection.getMovedCount());
 
         try (WriteBatch batch = new WriteBatch()) {
             metadata.writeConsistentIndexTo(batch);
             database.writeBatch(batch);
         }
         try (ArchiveBatch archivedRows = new ArchiveBatch(database.getArchive())) {
-            for (int i = 0; i < indexes.length; i++) {
-                if (i % MutationBuffer.PREFETCH_COUNT == 0) buffer.prefetchMutations(indexes, i);
-                int shard = buffer.getShard(indexes[i]);
-                MutationReader mutation = buffer.readMutation(indexes[i]);
-                if (selection.archivedIndexes.get(indexes[i])) {
-                    long shardTimeMillis =
-                            requireNonNull(metadata.leasesByShard().get(shard)).shardTimeMillis();
-                    archivedRows.addRow(shard, shardTimeMillis, buffer.getBytes(), mutation);
-                    if (selection.movedIndexes.get(indexes[i]))
-                        writeRow(buffer, indexes[i], mutation, /* isDelete= */ true);
-                } else {
-                    writeRow(buffer, indexes[i], mutation, mutation.isDelete());
-                }
-            }
+            for (int start = 0; start < indexes.length; start += MutationBuffer.PREFETCH_COUNT)
+                writeChunk(buffer, selection, indexes, start, archivedRows, metadata);
             archivedRows.commitRows();
         }
         try (WriteBatch batch = rows.takeWriteBatch()) {
             metadata.writeTo(batch);
             database.writeBatch(batch);
+        }
+    }
+
+    /** Writes up to {@link MutationBuffer#PREFETCH_COUNT} of {@code indexes}, from {@code start}. */
+    private void writeChunk(
+            MutationBuffer buffer,
+            MutationSelection selection,
+            int[] indexes,
+            int start,
+            ArchiveBatch archivedRows,
+            Metadata metadata)
+            throws RocksDBException, IOException {
+        int end = Math.min(indexes.length, start + MutationBuffer.PREFETCH_COUNT);
+        buffer.prefetchMutations(indexes, start, end);
+        int shard = -1;
+        long shardTimeMillis = 0;
+        for (int i = start; i < end; i++) {
+            int index = indexes[i];
+            MutationReader mutation = buffer.readMutation(index);
+            if (!selection.isArchived(index)) {
+                writeRow(buffer, index, mutation, mutation.isDelete());
+                continue;
+            }
+            if (buffer.getShard(index) != shard) {
+                shard = buffer.getShard(index);
+                shardTimeMillis =
+                        requireNonNull(metadata.leasesByShard().get(shard)).shardTimeMillis();
+            }
+            archivedRows.addRow(shard, shardTimeMillis, buffer.getBytes(), mutation);
+            if (selection.isMoved(index)) writeRow(buffer, index, mutation, /* isDelete= */ true);
         }
     }
 
@@ -91,103 +108,6 @@ final class NetEffectWriter {
         if (!rows.isFull()) return;
         try (WriteBatch batch = rows.takeWriteBatch()) {
             database.writeBatch(batch);
-        }
-    }
-
-    /** The mutations to write, and the hashes of their keys. */
-    private final class Selection {
-        final BitSet archivedIndexes = new BitSet();
-
-        /** The archived puts of which RocksDB may hold an earlier version. */
-        final BitSet movedIndexes = new BitSet();
-
-        private final MutationBuffer buffer;
-        /** A delete's index is stored as its complement. */
-        private final int[] indexes;
-
-        private final long[] hashes;
-        private int count;
-
-        /** Selects the mutations of a range that are the last of their keys below {@code versionLimit}. */
-        Selection(MutationBuffer buffer, int fromIndex, int limit, int versionLimit) {
-            this.buffer = buffer;
-            IntList lastVersions = new IntList();
-            for (int index = fromIndex; index < limit; index++) {
-                if (buffer.isLastVersion(index, versionLimit)) lastVersions.add(index);
-            }
-            indexes = lastVersions.removeAll();
-            count = indexes.length;
-            hashes = new long[count];
-            for (int i = 0; i < count; i++) {
-                if (i % MutationBuffer.PREFETCH_COUNT == 0) buffer.prefetchMutations(indexes, i);
-                hashes[i] = buffer.hashKey(indexes[i]);
-                if (buffer.isDelete(indexes[i])) indexes[i] = ~indexes[i];
-                else if (buffer.isArchivedPut(indexes[i])) archivedIndexes.set(indexes[i]);
-            }
-        }
-
-        void removeNeedlessDeletes() {
-            int keptCount = 0;
-            for (int i = 0; i < count; i++) {
-                if (indexes[i] >= 0 || getFilter(i).mayContain(hashes[i])) moveElement(i, keptCount++);
-            }
-            count = keptCount;
-        }
-
-        void removeReplaced(MutationBuffer newer, int newerLimit) {
-            if (newerLimit == 0) return;
-            int keptCount = 0;
-            for (int i = 0; i < count; i++) {
-                if (i % MutationBuffer.PREFETCH_COUNT == 0)
-                    newer.prefetchSlots(hashes, i, Math.min(count, i + MutationBuffer.PREFETCH_COUNT));
-                if (!newer.mayContain(hashes[i]) || !isReplaced(i, newer, newerLimit)) moveElement(i, keptCount++);
-            }
-            count = keptCount;
-        }
-
-        /** Returns the mutation indexes. */
-        int[] addKeysToFilters() {
-            int deleteCount = 0;
-            for (int i = 0; i < count; i++) {
-                if (indexes[i] >= 0 && archivedIndexes.get(indexes[i])) {
-                    if (getFilter(i).mayContain(hashes[i])) movedIndexes.set(indexes[i]);
-                } else if (indexes[i] >= 0) {
-                    getFilter(i).addKey(hashes[i]);
-                } else {
-                    indexes[i] = getIndex(i);
-                    deleteCount++;
-                }
-            }
-            for (RowFamily family : RowFamily.values())
-                database.getKeyFilter(family).flushKeys();
-            putCount.add(count - deleteCount);
-            tombstoneCount.add((long) deleteCount + movedIndexes.cardinality());
-            return Arrays.copyOf(indexes, count);
-        }
-
-        private boolean isReplaced(int i, MutationBuffer newer, int newerLimit) {
-            int index = getIndex(i);
-            return newer.findMutation(
-                            hashes[i],
-                            buffer.getShard(index),
-                            buffer.getBytes(),
-                            buffer.getKeyOffset(index),
-                            buffer.getKeyLength(index),
-                            newerLimit)
-                    != MutationBuffer.NONE;
-        }
-
-        private int getIndex(int i) {
-            return indexes[i] < 0 ? ~indexes[i] : indexes[i];
-        }
-
-        private StoredKeyFilter getFilter(int i) {
-            return database.getKeyFilter(buffer.getFamily(getIndex(i)));
-        }
-
-        private void moveElement(int from, int to) {
-            indexes[to] = indexes[from];
-            hashes[to] = hashes[from];
         }
     }
 }

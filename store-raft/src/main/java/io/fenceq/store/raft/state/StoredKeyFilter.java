@@ -61,6 +61,12 @@ final class StoredKeyFilter {
         return filter == null || filter.mayContain(hash);
     }
 
+    /** Loads what {@link #mayContain} reads into the CPU cache. See {@link Prefetches}. */
+    int prefetchKey(long hash) {
+        WordBloomFilter filter = published;
+        return filter == null ? 0 : filter.prefetchWord(hash);
+    }
+
     long getBuildCount() {
         return buildCount.sum();
     }

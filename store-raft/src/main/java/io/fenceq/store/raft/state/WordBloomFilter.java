@@ -40,6 +40,10 @@ final class WordBloomFilter {
         return ((long) WORD.getAcquire(words, getWordOffset(hash)) & mask) == mask;
     }
 
+    int prefetchWord(long hash) {
+        return words.get(getWordOffset(hash));
+    }
+
     /** Adds the first {@code count} hashes, at most 64, and returns how many of them were new. */
     int addHashes(long[] hashes, int count) {
         // The loads of this loop overlap, whereas each atomic update would wait for its own cache miss.

@@ -6,32 +6,47 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The current version of each row in a set of segments, in key order. It includes expired rows. */
 public final class ArchiveCursor {
-    private final PriorityQueue<SegmentCursor> others = new PriorityQueue<>(SegmentCursor::compareRows);
-    private @Nullable SegmentCursor current;
+    /** An element is null after the last row of its segment. */
+    private final @Nullable SegmentCursor[] cursors;
+
+    /** The {@link RowBlock.Reader#getKeyPrefix} of each cursor's row, which decides nearly every comparison. */
+    private final long[] keyPrefixes;
+
+    /** A tournament tree of cursor indexes. The root is 1, node n has the children 2n and 2n + 1, and the leaves are last. */
+    private final int[] winners;
+
+    private final byte[] previousKey = new byte[RowBlock.MAX_KEY_BYTES];
 
     ArchiveCursor(Collection<Segment> segments, byte[] fromKey) throws IOException {
         this(segments, fromKey, Runnable::run);
     }
 
     ArchiveCursor(Collection<Segment> segments, byte[] fromKey, Executor seekThreads) throws IOException {
+        Queue<SegmentCursor> nonEmptyCursors = new ConcurrentLinkedQueue<>();
         ParallelReads.readAll(List.copyOf(segments), seekThreads, segment -> {
             var cursor = new SegmentCursor(segment);
-            if (!cursor.seekKey(fromKey)) return;
-            synchronized (others) {
-                others.add(cursor);
-            }
+            if (cursor.seekKey(fromKey)) nonEmptyCursors.add(cursor);
         });
-        current = others.poll();
+        cursors = nonEmptyCursors.toArray(new SegmentCursor[Math.max(1, nonEmptyCursors.size())]);
+        keyPrefixes = new long[cursors.length];
+        winners = new int[2 * cursors.length];
+        for (int index = 0; index < cursors.length; index++) {
+            updateKeyPrefix(index);
+            winners[cursors.length + index] = index;
+        }
+        for (int node = cursors.length - 1; node > 0; node--)
+            winners[node] = selectWinner(winners[2 * node], winners[2 * node + 1]);
     }
 
     public boolean hasRow() {
-        return current != null;
+        return cursors[winners[1]] != null;
     }
 
     public byte[] getStoredKey() {
@@ -49,18 +64,41 @@ public final class ArchiveCursor {
 
     public void moveToNext() throws IOException {
         RowBlock.Reader row = getRow();
-        while (!others.isEmpty() && others.element().getRow().compareKey(row.key, row.keyLength) == 0) {
-            advanceCursor(others.remove());
-        }
-        advanceCursor(requireNonNull(current));
-        current = others.poll();
+        int keyLength = row.keyLength;
+        long keyPrefix = keyPrefixes[winners[1]];
+        System.arraycopy(row.key, 0, previousKey, 0, keyLength);
+        do {
+            advanceWinner();
+        } while (keyPrefixes[winners[1]] == keyPrefix && hasRow() && getRow().compareKey(previousKey, keyLength) == 0);
     }
 
     RowBlock.Reader getRow() {
-        return requireNonNull(current).getRow();
+        return requireNonNull(cursors[winners[1]]).getRow();
     }
 
-    private void advanceCursor(SegmentCursor cursor) throws IOException {
-        if (cursor.moveToNext()) others.add(cursor);
+    private void advanceWinner() throws IOException {
+        int winner = winners[1];
+        if (!requireNonNull(cursors[winner]).moveToNext()) cursors[winner] = null;
+        updateKeyPrefix(winner);
+        for (int node = cursors.length + winner; node > 1; node /= 2) {
+            winner = selectWinner(winner, winners[node ^ 1]);
+            winners[node / 2] = winner;
+        }
+    }
+
+    private void updateKeyPrefix(int index) {
+        SegmentCursor cursor = cursors[index];
+        keyPrefixes[index] = cursor == null ? Long.MAX_VALUE : cursor.getRow().getKeyPrefix();
+    }
+
+    /** Returns the index of the cursor whose row comes first. */
+    private int selectWinner(int left, int right) {
+        long difference = keyPrefixes[left] - keyPrefixes[right];
+        // The order of two digests is unpredictable, so it is selected without a branch.
+        if (difference != 0) return right ^ ((left ^ right) & (int) (difference >> 63));
+        SegmentCursor leftCursor = cursors[left];
+        SegmentCursor rightCursor = cursors[right];
+        if (leftCursor == null || rightCursor == null) return leftCursor == null ? right : left;
+        return SegmentCursor.compareRows(leftCursor, rightCursor) < 0 ? left : right;
     }
 }

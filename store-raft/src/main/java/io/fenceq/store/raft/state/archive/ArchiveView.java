@@ -31,15 +31,22 @@ public final class ArchiveView {
                 Comparator.comparingLong(run -> run.entryCount), Iterables.filter(files, IndexRun.class));
     }
 
-    /** Returns false if the filters prove that the key is absent. It reads no file. */
-    public boolean mayContain(byte[] key) {
-        long hash = Archive.hashKey(key, key.length);
-        // These loads overlap. The sum never has the tested value, which keeps the compiler from removing them.
+    /** Returns the argument of {@link #prefetchFilters} and {@link #mayContain} for a stored key. */
+    public static long hashKey(byte[] key) {
+        return Archive.hashKey(key, key.length);
+    }
+
+    /** Loads what {@link #mayContain} reads into the CPU cache. The caller must use the result, which has no meaning. */
+    public int prefetchFilters(long keyHash) {
         int sum = 0;
-        for (int i = 0; i < runs.size(); i++) sum += runs.get(i).filter.prefetchBlock(hash);
-        if (sum == Integer.MIN_VALUE) return true;
+        for (int i = 0; i < runs.size(); i++) sum += runs.get(i).filter.prefetchBlock(keyHash);
+        return sum;
+    }
+
+    /** Returns false if the filters prove that the key is absent. It reads no file. */
+    public boolean mayContain(long keyHash) {
         for (int i = 0; i < runs.size(); i++) {
-            if (runs.get(i).filter.mayContain(hash)) return true;
+            if (runs.get(i).filter.mayContain(keyHash)) return true;
         }
         return false;
     }

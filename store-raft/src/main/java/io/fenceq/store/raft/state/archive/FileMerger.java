@@ -58,8 +58,10 @@ final class FileMerger {
         long minHash = Long.MAX_VALUE;
         for (int i = 0; i < inputs.size(); i++) {
             long hash = inputs.get(i).reader.hash;
-            minIndex = hash < minHash ? i : minIndex;
-            minHash = Math.min(hash, minHash);
+            // The order of two hashes is unpredictable, so it is selected without a branch. Their low bits are 0.
+            long isLowerMask = ((hash >> 1) - (minHash >> 1)) >> 63;
+            minIndex ^= (minIndex ^ i) & (int) isLowerMask;
+            minHash ^= (minHash ^ hash) & isLowerMask;
         }
         RunInput input = inputs.get(minIndex);
         int slot = input.newSlots[input.reader.slot];

@@ -6,7 +6,10 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.fenceq.store.Mutations;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -17,6 +20,7 @@ import java.util.Arrays;
 final class RowBlock {
     static final int MAX_KEY_BYTES = Archive.SHARD_BYTES + Mutations.MAX_KEY_BYTES;
 
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int FULL_BYTES = 8 << 10;
     private static final int MAX_HEADER_BYTES = 20;
 
@@ -93,6 +97,12 @@ final class RowBlock {
             valueOffset = input.getTotalBytesRead() + suffixLength;
             input.skipRawBytes(suffixLength + valueLength);
             return true;
+        }
+
+        /** Returns the first 63 bits of the key, padded with zeros. A lower result implies a lower key. */
+        long getKeyPrefix() {
+            long word = (long) WORD.get(key, 0);
+            return (keyLength >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * keyLength))) >>> 1;
         }
 
         int compareKey(byte[] other, int otherLength) {

@@ -19,7 +19,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -99,6 +105,39 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
         }
         shardTimeMillis = WEEK_MILLIS;
         assertNull(readRow(0));
+    }
+
+    /** The keys have 3 to 12 bytes of three values, so many are equal, prefixes of others, or differ only in late bits. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 5, 13})
+    void cursorReturnsLastVersionOfEachKeyInOrder(int segmentCount) throws IOException {
+        var random = new Random(segmentCount);
+        byte[] keyBytes = {0, 1, (byte) 0xff};
+        Map<String, String> expectedRows = new TreeMap<>();
+        for (int segment = 0; segment < segmentCount; segment++) {
+            Set<String> keys = new TreeSet<>();
+            for (int row = random.nextInt(2_000); row >= 0; row--) {
+                byte[] key = new byte[1 + random.nextInt(10)];
+                key[0] = (byte) Store.FIRST_RETAINED_KEY_BYTE;
+                for (int i = 1; i < key.length; i++) key[i] = keyBytes[random.nextInt(keyBytes.length)];
+                keys.add(HexFormat.of().formatHex(key));
+            }
+            var builder = new Mutations.Builder();
+            for (String key : keys) {
+                expectedRows.put(key, "segment " + segment);
+                builder.put(HexFormat.of().parseHex(key), ("segment " + segment).getBytes(UTF_8), WEEK_MILLIS);
+            }
+            writeMutations(builder.build());
+        }
+
+        List<Map.Entry<String, String>> actualRows = new ArrayList<>();
+        for (ArchiveCursor rows = archive.getView().openCursor(new byte[0]); rows.hasRow(); rows.moveToNext()) {
+            byte[] key = rows.getStoredKey();
+            actualRows.add(Map.entry(
+                    HexFormat.of().formatHex(key, Archive.SHARD_BYTES, key.length),
+                    new String(rows.getValue(), UTF_8)));
+        }
+        assertEquals(List.copyOf(expectedRows.entrySet()), actualRows);
     }
 
     @Test
@@ -234,7 +273,10 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
                     value.getBytes(UTF_8),
                     getExpiry.applyAsLong(row));
         }
-        Mutations mutations = builder.build();
+        writeMutations(builder.build());
+    }
+
+    private void writeMutations(Mutations mutations) throws IOException {
         try (var batch = new ArchiveBatch(archive)) {
             for (MutationReader put = mutations.createReader(); put.readNext(); )
                 batch.addRow(SHARD, shardTimeMillis, mutations.getEncoded(), put);

@@ -1,0 +1,141 @@
+package io.fenceq.store.raft.state;
+
+import static io.fenceq.store.raft.state.MutationBuffer.PREFETCH_COUNT;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The mutations of one {@link MutationBuffer} that {@link NetEffectWriter} must write. Each step handles {@link
+ * MutationBuffer#PREFETCH_COUNT} mutations together, so that their cache misses overlap.
+ */
+final class MutationSelection {
+    private final RowDatabase database;
+    private final MutationBuffer buffer;
+    private final int[] chunkIndexes = new int[PREFETCH_COUNT];
+    private final long[] chunkHashes = new long[PREFETCH_COUNT];
+
+    private final BitSet archivedPuts = new BitSet();
+
+    /** The archived puts of which RocksDB may hold an earlier version. */
+    private final BitSet movedPuts = new BitSet();
+
+    // The selected mutations, and the hashes of their keys.
+    private int[] indexes = new int[PREFETCH_COUNT];
+    private long[] hashes = new long[PREFETCH_COUNT];
+    private int count;
+    private int deleteCount;
+
+    MutationSelection(RowDatabase database, MutationBuffer buffer) {
+        this.database = database;
+        this.buffer = buffer;
+    }
+
+    /**
+     * Adds the mutations with {@code fromIndex <= index < limit} that are the last of their keys below {@code versionLimit},
+     * except the deletes of keys that RocksDB does not hold.
+     */
+    void addLastVersions(int fromIndex, int limit, int versionLimit) {
+        for (int index = fromIndex; index < limit; ) index = addChunk(index, limit, versionLimit);
+    }
+
+    /** Removes the mutations whose keys have a mutation below {@code newerLimit} in {@code newer}. */
+    void removeReplaced(MutationBuffer newer, int newerLimit) {
+        if (newerLimit == 0) return;
+        int keptCount = 0;
+        for (int i = 0; i < count; i++) {
+            if (i % PREFETCH_COUNT == 0)
+                Prefetches.consumeSum(newer.prefetchSlots(hashes, i, Math.min(count, i + PREFETCH_COUNT)));
+            if (newer.mayContain(hashes[i]) && isReplaced(i, newer, newerLimit)) {
+                movedPuts.clear(indexes[i]);
+            } else {
+                indexes[keptCount] = indexes[i];
+                hashes[keptCount++] = hashes[i];
+            }
+        }
+        count = keptCount;
+    }
+
+    /** Call it once, after the last {@link #removeReplaced} and before the rows are written. */
+    void addKeysToFilters() {
+        for (int i = 0; i < count; i++) {
+            if (isArchived(indexes[i])) continue;
+            if (buffer.isDelete(indexes[i])) deleteCount++;
+            else getFilter(indexes[i]).addKey(hashes[i]);
+        }
+        for (RowFamily family : RowFamily.values())
+            database.getKeyFilter(family).flushKeys();
+    }
+
+    /** Returns the indexes of all selected mutations in key order, which the archive requires and a memtable inserts fastest. */
+    int[] getSortedIndexes() {
+        int[] sortedIndexes = Arrays.copyOf(indexes, count);
+        KeySorter.sortByKey(buffer, sortedIndexes);
+        return sortedIndexes;
+    }
+
+    boolean isArchived(int index) {
+        return archivedPuts.get(index);
+    }
+
+    /** Returns whether RocksDB may hold an earlier version of the archived put at {@code index}. */
+    boolean isMoved(int index) {
+        return movedPuts.get(index);
+    }
+
+    int getMovedCount() {
+        return movedPuts.cardinality();
+    }
+
+    int getDeleteCount() {
+        return deleteCount;
+    }
+
+    /** Returns the index of the first mutation that it has not examined. */
+    private int addChunk(int fromIndex, int limit, int versionLimit) {
+        int chunkLength = 0;
+        int endIndex = fromIndex;
+        for (; endIndex < limit && chunkLength < PREFETCH_COUNT; endIndex++) {
+            chunkIndexes[chunkLength] = endIndex;
+            chunkLength += buffer.isLastVersion(endIndex, versionLimit) ? 1 : 0;
+        }
+        buffer.prefetchMutations(chunkIndexes, 0, chunkLength);
+        for (int i = 0; i < chunkLength; i++) chunkHashes[i] = buffer.hashKey(chunkIndexes[i]);
+        int sum = 0;
+        for (int i = 0; i < chunkLength; i++) sum += getFilter(chunkIndexes[i]).prefetchKey(chunkHashes[i]);
+        Prefetches.consumeSum(sum);
+        for (int i = 0; i < chunkLength; i++) addMutation(chunkIndexes[i], chunkHashes[i]);
+        return endIndex;
+    }
+
+    private void addMutation(int index, long hash) {
+        if (buffer.isArchivedPut(index)) {
+            archivedPuts.set(index);
+            if (getFilter(index).mayContain(hash)) movedPuts.set(index);
+        } else if (buffer.isDelete(index) && !getFilter(index).mayContain(hash)) {
+            return;
+        }
+        if (count == indexes.length) {
+            indexes = Arrays.copyOf(indexes, 2 * count);
+            hashes = Arrays.copyOf(hashes, 2 * count);
+        }
+        indexes[count] = index;
+        hashes[count++] = hash;
+    }
+
+    private boolean isReplaced(int i, MutationBuffer newer, int newerLimit) {
+        int index = indexes[i];
+        return newer.findMutation(
+                        hashes[i],
+                        buffer.getShard(index),
+                        buffer.getBytes(),
+                        buffer.getKeyOffset(index),
+                        buffer.getKeyLength(index),
+                        newerLimit)
+                != MutationBuffer.NONE;
+    }
+
+    private StoredKeyFilter getFilter(int index) {
+        return database.getKeyFilter(buffer.getFamily(index));
+    }
+}

@@ -100,7 +100,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         }
         byte type = entry.get(entry.position());
         switch (type) {
-            case ProposalBatcher.COMMANDS_ENTRY -> applyCommands(index, entry, done);
+            case ProposalBatcher.COMMANDS_ENTRY, ProposalBatcher.COMPRESSED_ENTRY -> applyCommands(index, entry, done);
             case ProposalBatcher.CHECKSUM_ENTRY -> startChecksum(index, done);
             default -> throw new IllegalStateException("Entry type " + type + " is from a newer release");
         }
@@ -110,7 +110,7 @@ public final class EntryApplier<R> extends StateMachineAdapter {
         @SuppressWarnings("unchecked") // Only this group's batcher creates batches.
         ProposalBatcher<R>.Batch batch =
                 done instanceof ProposalBatcher<?>.Batch ? (ProposalBatcher<R>.Batch) done : null;
-        for (ByteBuffer command : ProposalBatcher.listCommands(entry)) {
+        for (ByteBuffer command : ProposalBatcher.listCommands(batch != null ? batch.getOriginalEntry() : entry)) {
             R result = stateMachine.applyCommand(command);
             if (batch != null) {
                 batch.addResult(result);

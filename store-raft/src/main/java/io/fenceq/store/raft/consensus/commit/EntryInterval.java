@@ -24,6 +24,10 @@ final class EntryInterval {
         periodStartNanos = nowNanos;
     }
 
+    boolean isThroughputHigh() {
+        return isThroughputHigh;
+    }
+
     /** Returns the time that must pass before the next entry. */
     long recordEntry(int entryBytes, long nowNanos) {
         periodBytes += entryBytes;

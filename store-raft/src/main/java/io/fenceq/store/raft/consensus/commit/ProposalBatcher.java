@@ -21,11 +21,13 @@ import java.util.function.Consumer;
  * A busy group starts one entry per {@link EntryInterval}, or one whenever it is full, because an entry costs
  * an fsync and several thread wake-ups on every replica, whatever its size. See journal/commit-path.md.
  *
- * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands.
+ * <p>An entry is a type byte and, for {@link #COMMANDS_ENTRY}, a sequence of length-prefixed commands. At a high
+ * throughput, at which the disk is the limit, {@link EntryCompressor} compresses it.
  */
 public final class ProposalBatcher<R> {
     public static final byte COMMANDS_ENTRY = 1;
     public static final byte CHECKSUM_ENTRY = 2;
+    public static final byte COMPRESSED_ENTRY = 3;
 
     // Enough that a round trip between zones does not wait for the window.
     private static final int MAX_ENTRIES_IN_FLIGHT = 64;
@@ -33,6 +35,9 @@ public final class ProposalBatcher<R> {
 
     /** A larger command gets an entry of its own. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+    /** Bounds the compressor's buffer, and the time for which one entry occupies the event loop. */
+    private static final int MAX_COMPRESSED_BYTES = 4 * MAX_ENTRY_BYTES;
 
     private static final long MAX_WAITING_BYTES = 64 << 20;
     /** Charged for each waiting command in addition to its length, so that empty commands are limited too. */
@@ -45,6 +50,7 @@ public final class ProposalBatcher<R> {
     private final Consumer<Task> appender;
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
     private final EntryInterval interval;
+    private final EntryCompressor compressor = new EntryCompressor();
     private boolean isAppendQueued;
     private boolean isTimerRunning;
     private long waitingBytes;
@@ -59,8 +65,9 @@ public final class ProposalBatcher<R> {
         interval = new EntryInterval(context.options().groupCount(), System.nanoTime());
     }
 
-    /** Returns the commands of {@code entry}, without changing its position. An entry of another type has none. */
-    public static List<ByteBuffer> listCommands(ByteBuffer entry) {
+    /** Returns the commands of {@code storedEntry}, without changing its position. An entry of another type has none. */
+    public static List<ByteBuffer> listCommands(ByteBuffer storedEntry) {
+        ByteBuffer entry = EntryCompressor.decompressEntry(storedEntry);
         List<ByteBuffer> commands = new ArrayList<>();
         if (entry.get(entry.position()) != COMMANDS_ENTRY) return commands;
         for (int offset = entry.position() + 1; offset < entry.limit(); ) {
@@ -140,8 +147,9 @@ public final class ProposalBatcher<R> {
             entryBytes += commandBytes;
             commandCount++;
         }
-        ByteBuffer entry = ByteBuffer.allocate(entryBytes).put(COMMANDS_ENTRY);
-        Batch batch = new Batch(commandCount, entryBytes);
+        byte[] original = new byte[entryBytes];
+        ByteBuffer entry = ByteBuffer.wrap(original).put(COMMANDS_ENTRY);
+        Batch batch = new Batch(commandCount, original);
         for (int i = 0; i < commandCount; i++) {
             Proposal<R> proposal = removeProposal();
             entry.putInt(proposal.command().remaining()).put(proposal.command().duplicate());
@@ -151,7 +159,10 @@ public final class ProposalBatcher<R> {
         bytesInFlight = getBytesInFlight() + entryBytes;
         long nowNanos = System.nanoTime();
         nextEntryNanos = nowNanos + interval.recordEntry(entryBytes, nowNanos);
-        appender.accept(new Task(entry.flip(), batch, leadership.getTerm()));
+        boolean shouldCompress = entryBytes <= MAX_COMPRESSED_BYTES
+                && (interval.isThroughputHigh() || context.tuning().compressesAlways());
+        byte[] stored = shouldCompress ? compressor.compressEntry(original) : original;
+        appender.accept(new Task(ByteBuffer.wrap(stored), batch, leadership.getTerm()));
     }
 
     private Proposal<R> removeProposal() {
@@ -164,12 +175,18 @@ public final class ProposalBatcher<R> {
     final class Batch implements Closure {
         private final List<ProposalCallback<R>> callbacks;
         private final List<R> results;
-        private final int entryBytes;
 
-        private Batch(int commandCount, int entryBytes) {
-            this.entryBytes = entryBytes;
+        /** Saves the leader the decompression. */
+        private final byte[] originalEntry;
+
+        private Batch(int commandCount, byte[] originalEntry) {
+            this.originalEntry = originalEntry;
             callbacks = new ArrayList<>(commandCount);
             results = new ArrayList<>(commandCount);
+        }
+
+        ByteBuffer getOriginalEntry() {
+            return ByteBuffer.wrap(originalEntry);
         }
 
         void addResult(R result) {
@@ -180,7 +197,7 @@ public final class ProposalBatcher<R> {
         public void run(Status status) {
             context.runLater(() -> {
                 entriesInFlight--;
-                bytesInFlight = getBytesInFlight() - entryBytes;
+                bytesInFlight = getBytesInFlight() - originalEntry.length;
                 appendEntries();
                 for (int i = 0; i < callbacks.size(); i++) {
                     if (status.isOk()) {

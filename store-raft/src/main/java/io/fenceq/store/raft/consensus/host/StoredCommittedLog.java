@@ -39,10 +39,15 @@ record StoredCommittedLog(GroupStorage storage, Leadership leadership, BiConsume
         while (last.getIndex() < Math.min(lastIndex, stored.getIndex())) {
             LogEntry entry = storage.getLog().getEntry(last.getIndex() + 1);
             if (entry == null) throw createGapError(last, term);
-            byteCount += entry.getData().remaining();
+            List<ByteBuffer> entryCommands = entry.getType() == EntryType.ENTRY_TYPE_DATA
+                    ? ProposalBatcher.listCommands(entry.getData())
+                    : List.of();
+            // The commands of a compressed entry are larger than the entry.
+            byteCount += Math.max(
+                    entry.getData().remaining(),
+                    entryCommands.stream().mapToLong(ByteBuffer::remaining).sum());
             if (byteCount > maxBytes && last.getIndex() > after.getIndex()) break;
-            if (entry.getType() == EntryType.ENTRY_TYPE_DATA)
-                commands.addAll(ProposalBatcher.listCommands(entry.getData()));
+            commands.addAll(entryCommands);
             last = Positions.of(entry.getId().getTerm(), entry.getId().getIndex());
         }
         // A reader that waits for a known entry would otherwise repeat its request without a delay.

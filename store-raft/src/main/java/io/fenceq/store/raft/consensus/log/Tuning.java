@@ -3,18 +3,22 @@ package io.fenceq.store.raft.consensus.log;
 import io.fenceq.store.raft.consensus.disk.Disk;
 
 /**
- * Sizes that only tests change.
+ * Settings that only tests change.
  *
  * @param segmentBytes the size of a preallocated log segment
  * @param snapshotIntervalBytes the log bytes between two truncations; the log keeps one to two such intervals
+ * @param compressesAlways compresses log entries at any throughput, which costs latency; see journal/store-cost.md
  */
-public record Tuning(Disk disk, int segmentBytes, long snapshotIntervalBytes) {
+public record Tuning(Disk disk, int segmentBytes, long snapshotIntervalBytes, boolean compressesAlways) {
     private static final int SEGMENT_BYTES = 32 << 20;
     private static final long SNAPSHOT_INTERVAL_BYTES_PER_NODE = 256 << 20;
 
     /** The groups share the interval, so that a node's disk use and restart time do not grow with their number. */
     public static Tuning createDefaults(Disk disk, int groupCount) {
         return new Tuning(
-                disk, SEGMENT_BYTES, Math.max(SNAPSHOT_INTERVAL_BYTES_PER_NODE / groupCount, 2L * SEGMENT_BYTES));
+                disk,
+                SEGMENT_BYTES,
+                Math.max(SNAPSHOT_INTERVAL_BYTES_PER_NODE / groupCount, 2L * SEGMENT_BYTES),
+                /* compressesAlways= */ false);
     }
 }

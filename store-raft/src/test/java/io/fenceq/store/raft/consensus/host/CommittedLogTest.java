@@ -8,6 +8,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.stream.StreamGapException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,6 +71,26 @@ final class CommittedLogTest {
         }
     }
 
+    @Test
+    void replaysCompressedEntriesAfterACrashAndLimitsPagesByTheirOriginalSize() throws Exception {
+        try (var cluster = new TestCluster(directory, 1)) {
+            cluster.compressesAlways = true;
+            cluster.initializeCluster();
+            cluster.commitCommands(1, Long.BYTES);
+            Position start = getLog(cluster, cluster.waitForLeader()).getCommittedEntry();
+            // Without compression, these commands would fill ten snapshot intervals, and the first would be truncated.
+            int commandCount = (int) (10L * TestCluster.SNAPSHOT_INTERVAL_BYTES / COMMAND_BYTES);
+            cluster.commitCommands(commandCount, COMMAND_BYTES);
+            cluster.assertNothingLost();
+
+            for (String name : TestCluster.NAMES) cluster.crashReplica(name);
+            cluster.compressesAlways = false;
+            for (String name : TestCluster.NAMES) cluster.startReplica(name);
+            cluster.assertNothingLost();
+            assertTrue(countCommandsAfter(cluster, start) >= commandCount);
+        }
+    }
+
     private static CommittedLog getLog(TestCluster cluster, String name) {
         return cluster.getReplica(name).getLog().findCommittedLog().orElseThrow();
     }
@@ -81,6 +102,12 @@ final class CommittedLogTest {
             try {
                 CommittedLog.Page page =
                         getLog(cluster, cluster.waitForLeader()).readEntries(position, Long.MAX_VALUE, COMMAND_BYTES);
+                boolean isOneEntry = page.lastEntry().getIndex() == position.getIndex() + 1;
+                assertTrue(isOneEntry
+                        || page.commands().stream()
+                                        .mapToInt(ByteBuffer::remaining)
+                                        .sum()
+                                <= COMMAND_BYTES);
                 commandCount += page.commands().size();
                 position = page.lastEntry();
                 if (!page.hasMore()) return commandCount;

@@ -134,8 +134,8 @@ final class InitializationTest {
     }
 
     private void assertRefused(String expectedText, ConsensusOptions options) {
-        IOException error =
-                assertThrows(IOException.class, () -> new TestReplica(options, directory.resolve("state"), () -> {}));
+        IOException error = assertThrows(
+                IOException.class, () -> new TestReplica(options, directory.resolve("state"), () -> {}, false));
         assertTrue(error.getMessage().contains(expectedText), error.getMessage());
     }
 }

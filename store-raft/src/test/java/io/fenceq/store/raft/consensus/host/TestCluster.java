@@ -58,6 +58,9 @@ final class TestCluster implements AutoCloseable {
     private final AtomicLong nextValue = new AtomicLong();
     private final List<ClientFilterProxy> proxies = new ArrayList<>();
 
+    /** Applies to the replicas that start later. */
+    boolean compressesAlways;
+
     TestCluster(Path directory, int groupCount) {
         this(directory, groupCount, NAMES);
     }
@@ -147,7 +150,8 @@ final class TestCluster implements AutoCloseable {
                 groupCount,
                 "settings",
                 TransportSecurity.PLAINTEXT);
-        TestReplica replica = new TestReplica(options, getDataDirectory(name).resolve("state"), beforeSync);
+        TestReplica replica =
+                new TestReplica(options, getDataDirectory(name).resolve("state"), beforeSync, compressesAlways);
         replicasByName.put(name, replica);
         return replica;
     }

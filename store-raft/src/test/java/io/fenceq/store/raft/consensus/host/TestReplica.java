@@ -30,7 +30,8 @@ final class TestReplica {
     private final TransportServer server;
     private final Semaphore resumeSignal = new Semaphore(0);
 
-    TestReplica(ConsensusOptions options, Path stateDirectory, IoAction initialBeforeSync) throws IOException {
+    TestReplica(ConsensusOptions options, Path stateDirectory, IoAction initialBeforeSync, boolean compressesAlways)
+            throws IOException {
         beforeSync = initialBeforeSync;
         Disk disk = new Disk() {
             @Override
@@ -48,7 +49,7 @@ final class TestReplica {
                     states,
                     Collections.nCopies(options.groupCount(), eventLoop),
                     fatalError::complete,
-                    new Tuning(disk, TestCluster.SEGMENT_BYTES, TestCluster.SNAPSHOT_INTERVAL_BYTES));
+                    new Tuning(disk, TestCluster.SEGMENT_BYTES, TestCluster.SNAPSHOT_INTERVAL_BYTES, compressesAlways));
         } catch (IOException e) {
             EventLoops.stopEventLoop(eventLoop);
             throw e;

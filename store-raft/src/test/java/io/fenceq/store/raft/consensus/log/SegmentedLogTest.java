@@ -198,7 +198,10 @@ final class SegmentedLogTest {
 
     private SegmentedLog openLog() throws IOException {
         SegmentedLog log = new SegmentedLog(
-                directory, new Tuning(new Disk(), SEGMENT_BYTES, Long.MAX_VALUE), lastEntry -> {}, fatalErrors::add);
+                directory,
+                new Tuning(new Disk(), SEGMENT_BYTES, Long.MAX_VALUE, false),
+                lastEntry -> {},
+                fatalErrors::add);
         log.finishRecovery();
         return log;
     }

@@ -59,6 +59,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [The path of a commit](commit-path.md) | The latency around the fsync |
 | [Flushes, compactions and the log's fsync](background-io.md) | Disk contention with the log |
 | [Row storage in the built-in store](row-storage.md) | Rows in RocksDB |
+| [The store's CPU and bytes per task](store-cost.md) | Cache misses, compression of the log, and a design for the archive |
 | [A week of task keys](retention.md) | The rows of finished tasks |
 | [Transport and the store's request path](transport.md) | Connections between nodes |
 | [The store on PostgreSQL](postgres-store.md) | The same contract in SQL |

@@ -12,7 +12,7 @@ and the first subscription that this limit held back always got the freed capaci
 | Keep an admission until the partition's next turn | Rejected by reasoning: a permit cannot be kept, so it would need a second mechanism. |
 | Hold one credit for each waiting partition | Rejected by reasoning: a backlog with many partitions would idle all slots of a worker while admission control holds it back. |
 | Hold one credit for the first partition that waits | Rejected by reasoning: if credits arrive in bursts, the same partition is first each time. |
-| Hold one credit for the oldest missed turn, from a partition's first miss on | Built first, and all tests passed. But a pull of one credit then requested permits one queue at a time: on real processes, an empty poll of 8,000 queues without permits had not ended after 1 s, against at most 80 ms before. |
+| Hold one credit for the oldest missed turn, from a partition's first miss on | Built first, and all tests passed. But a pull of one credit then requested permits one queue at a time: in the simulation, a poll of 150 resident queues without permits failed instead of returning nothing. |
 | [The same, from the second miss on](../docs/dispatch.md#missed-turns) | Chosen. A partition that is refused a permit starts again from no miss. One that needed a held credit gets the next at its first miss, and so keeps its full share. |
 
 **Result.** In the tester's script, a worker with 20 slots handles all 2,100 refunds beside 8,470 payouts in 15 s.

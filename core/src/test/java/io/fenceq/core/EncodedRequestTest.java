@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceq.core.access.Action;
+import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.PeerFrames;
@@ -36,6 +38,8 @@ import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.store.Member;
 import io.fenceq.store.memory.InMemoryCluster;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -169,6 +173,34 @@ class EncodedRequestTest {
                 getResponses().stream()
                         .filter(response -> response.getProblem().getCode() == ErrorCode.OUTCOME_UNKNOWN)
                         .count());
+    }
+
+    @Test
+    void deniesWhatATokenMayNotDoWhileTheRouteIsCached() {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "account", "first");
+        var completion = Request.newBuilder()
+                .setCompleteTask(CompleteTaskRequest.newBuilder()
+                        .setReceipt(broker.leaseTask("first").getReceipt()));
+        ClientFrame frame = ClientFrame.newBuilder()
+                .setWorkerTimeMillis(1)
+                .addRequests(createEnqueue(1))
+                .addRequests(completion)
+                .build();
+
+        for (Principal principal : List.of(
+                new Principal("reader", "ID", EnumSet.of(Action.READ), List.of("q")),
+                new Principal("other-team", "ID", EnumSet.of(Action.PRODUCE, Action.CONSUME), List.of("other")))) {
+            broker.setPrincipal(principal);
+            broker.openStream(frames).onFrame(frame);
+            broker.advanceMillis(100);
+        }
+
+        assertEquals(
+                Collections.nCopies(4, ErrorCode.PERMISSION_DENIED),
+                getResponses().stream()
+                        .map(response -> response.getProblem().getCode())
+                        .toList());
     }
 
     private List<Response> getResponses() {

@@ -137,7 +137,7 @@ final class Attempt {
             setState(State.FINISHED);
         } else if (cause == null) {
             // Also after a cancellation: a lease that expired can complete until the task is leased again.
-            report(Request.newBuilder().setCompleteTask(task.createCompletion()));
+            report(Request.newBuilder().setCompleteTask(task.createCompletion().setReceipt(receipt)));
         } else if (isTimedOut) {
             String error = "the handler exceeded attemptTimeout=" + session.options.getAttemptTimeout();
             report(Request.newBuilder().setFailTask(FailTaskRequest.newBuilder().setError(error)));
@@ -203,8 +203,10 @@ final class Attempt {
     private void sendOutcome() {
         Request.Builder request = requireNonNull(outcome);
         switch (request.getOperationCase()) {
-            case COMPLETE_TASK ->
-                request.setCompleteTask(request.getCompleteTask().toBuilder().setReceipt(receipt));
+            case COMPLETE_TASK -> {
+                if (!receipt.equals(request.getCompleteTask().getReceipt()))
+                    request.getCompleteTaskBuilder().setReceipt(receipt);
+            }
             case FAIL_TASK -> request.getFailTaskBuilder().setReceipt(receipt);
             default -> request.getReleaseTaskBuilder().setReceipt(receipt);
         }

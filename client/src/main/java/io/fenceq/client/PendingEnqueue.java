@@ -15,7 +15,24 @@ final class PendingEnqueue {
         FINISHED
     }
 
-    record TaskId(String queue, String orderingKey, String taskKey) {}
+    record TaskId(String queue, String orderingKey, String taskKey) {
+        /** Not the 31 of String, with which ("a1", "b22") and ("a2", "b12") would collide. */
+        private static final int HASH_FACTOR = 0x9e3779b1;
+
+        /** See {@link AttemptId#equals}. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof TaskId id
+                    && taskKey.equals(id.taskKey)
+                    && orderingKey.equals(id.orderingKey)
+                    && queue.equals(id.queue);
+        }
+
+        @Override
+        public int hashCode() {
+            return (queue.hashCode() * HASH_FACTOR + orderingKey.hashCode()) * HASH_FACTOR + taskKey.hashCode();
+        }
+    }
 
     final EnqueueTaskRequest task;
     final long deadlineMillis;

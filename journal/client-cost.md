@@ -18,7 +18,9 @@ All figures are single runs with async-profiler on a 32-vCPU VM that other build
 | **All threads** | **44.2** | **23.7** |
 | Packets from the clients per task | 0.63 | 0.22 |
 
-The second column is at a lower rate, where a packet's cost is shared by fewer tasks. It precedes the last two changes below.
+The second column is at a lower rate, where a packet's cost is shared by fewer tasks. It precedes the changes to the hashes.
+With all changes, a run at 80,000/s took **17.5 and 19.8 µs** in its two windows, against 45 to 59 µs in the three of the first run, and sent 0.11 to 0.20 packets per task.
+That run also had newer brokers. The generator has not been run at 600,000 tasks/s.
 
 ## Changes
 
@@ -30,12 +32,12 @@ The second column is at a lower rate, where a packet's cost is shared by fewer t
 - **Above 50,000 tasks/s the generator sleeps for at least 200 µs.** The schedule is unchanged, so the delay counts as send lag and as latency.
 - **`TaskRequest` builds its message once.** The two copies allocated about 1 kB of the 9.7 kB per task.
 - **Latencies are recorded per thread.** This gained nothing at 55,000/s (0.6 µs before and after). It removes the counters that all threads wrote for each task.
-- **Hashes.** The checker's keys of one stripe shared their low bits, which made tree bins. The generated `equals` and `hashCode` of two records took 1.2 µs. Neither fix has been timed.
+- **Hashes.** The checker's keys of one stripe shared their low bits, which made tree bins. The generated `equals` and `hashCode` of two records took 1.2 µs. Neither fix has been timed alone.
 
 ## What failed
 
 - **Wrong guess:** that grpc-java's cost per message was second to the packets. It is under 1 µs; the selector loop was the largest cost.
-- Each change was to be timed alone, but the cluster fell behind in six of eight runs, with the old and the new SDK, because the machine had no free CPU.
+- Each change was to be timed alone, but the cluster fell behind in six of nine runs, with the old and the new SDK, because the machine had no free CPU.
   The table attributes the gains by stack frames instead.
 
 ## What remains

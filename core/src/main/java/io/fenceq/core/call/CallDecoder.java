@@ -17,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +35,9 @@ public final class CallDecoder {
     private final FieldWriter headers = new FieldWriter();
     private final FieldWriter body = new FieldWriter();
 
-    /** Passes on each call of {@code GatewayFrame.requests}. The calls share no memory with the frame. */
-    public void decodeCalls(ByteString requests, ShardCall.Responder responder, Consumer<ShardCall> consumer) {
+    /** Returns the calls of {@code GatewayFrame.requests}. They share no memory with the frame. */
+    public List<ShardCall> decodeCalls(ByteString requests, ShardCall.Responder responder) {
+        List<ShardCall> calls = new ArrayList<>();
         byte[] bytes = requests.size() <= MAX_REUSED_BYTES ? reusedInput : new byte[requests.size()];
         requests.copyTo(bytes, 0);
         for (var input = new FieldReader(bytes, 0, requests.size()); input.hasRemaining(); ) {
@@ -45,8 +45,9 @@ public final class CallDecoder {
             int outerEndOffset = input.enterDelimitedMessage();
             decodeEnvelope(input, call);
             input.exitMessage(outerEndOffset);
-            consumer.accept(call);
+            calls.add(call);
         }
+        return calls;
     }
 
     private void decodeEnvelope(FieldReader input, ShardCall call) {

@@ -143,6 +143,11 @@ public final class ShardCall implements CommitOutput.Recipient {
     }
 
     @Override
+    public int preloadMemory() {
+        return (isAnswered ? 1 : 0) + shard + (int) heapBytes + tasks.size() + (secondListener == null ? 0 : 1);
+    }
+
+    @Override
     public void onCommitted(byte[] bytes, int offset, int length) {
         finish(true);
         responder.sendEncodedResponse(bytes, offset, length);

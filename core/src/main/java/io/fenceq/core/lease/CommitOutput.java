@@ -3,6 +3,8 @@ package io.fenceq.core.lease;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.common.WriterPool;
+import io.fenceq.core.environment.Preloadable;
+import io.fenceq.core.environment.Preloader;
 import io.fenceq.protocol.wire.FieldWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -11,7 +13,7 @@ import java.util.List;
 /** The messages that one commit releases. They are encoded when they are decided, one after the other in one buffer. */
 public final class CommitOutput implements Tenure.CommitCallback {
     /** Exactly one of its methods is called. */
-    public interface Recipient {
+    public interface Recipient extends Preloadable {
         /** The message is a range of {@code bytes}, which is valid only during this call. */
         void onCommitted(byte[] bytes, int offset, int length);
 
@@ -40,6 +42,7 @@ public final class CommitOutput implements Tenure.CommitCallback {
     public void onCommitted() {
         int offset = 0;
         for (int index = 0; index < recipients.size(); index++) {
+            Preloader.preloadChunk(recipients, index);
             int endOffset = endOffsets.getInt(index);
             recipients.get(index).onCommitted(writer.getArray(), offset, endOffset - offset);
             offset = endOffset;

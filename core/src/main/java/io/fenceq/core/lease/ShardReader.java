@@ -2,6 +2,8 @@ package io.fenceq.core.lease;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.core.environment.Preloadable;
+import io.fenceq.core.environment.Preloader;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
@@ -23,7 +25,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
     /** A short row costs the store as much time as a row of this size. */
     private static final int MIN_ROW_BYTES = 128;
 
-    public interface ValueCallback {
+    public interface ValueCallback extends Preloadable {
         void onValue(byte @Nullable [] value);
     }
 
@@ -163,7 +165,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
     }
 
     /** Running it cancels the read. */
-    private static final class RowRead implements Runnable {
+    private static final class RowRead implements Runnable, Preloadable {
         final byte[] key;
 
         /** Null once the read is cancelled. */
@@ -178,6 +180,11 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         @Override
         public void run() {
             callback = null;
+        }
+
+        @Override
+        public int preloadMemory() {
+            return callback == null ? 0 : callback.preloadMemory();
         }
     }
 
@@ -200,6 +207,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         void deliverResult(ReadResult result) {
             var values = ((ReadResult.Values) result).values();
             for (int i = 0; i < rows.size() && !isClosed; i++) {
+                Preloader.preloadChunk(rows, i);
                 ValueCallback callback = rows.get(i).callback;
                 if (callback != null) callback.onValue(values.get(i));
             }

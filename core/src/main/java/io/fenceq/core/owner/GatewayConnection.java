@@ -133,7 +133,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
         for (PollOffer offer : frame.getPollOffersList()) {
             owner.dispatcher.pollTurns.setWaitingPollCount(getSubscriber(offer.getPoolId()), offer.getPollCount());
         }
-        owner.callDecoder.decodeCalls(frame.getRequests(), this, owner::handleCall);
+        owner.handleCalls(owner.callDecoder.decodeCalls(frame.getRequests(), this));
         for (long sessionId : frame.getInterruptedSessionIdsList()) owner.addInterruptedSession(sessionId);
         for (Probe probe : frame.getProbesList()) {
             Subscriber subscriber = getSubscriber(probe.getPoolId());

@@ -12,6 +12,7 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.common.FrameWriter;
 import io.fenceq.core.common.PendingRequestLimit;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.lease.StoreGroupMonitor;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.membership.KnownMembership;
@@ -124,7 +125,21 @@ public final class Owner {
         reporter.describeShards(query, callback);
     }
 
-    void handleCall(ShardCall call) {
+    void handleCalls(List<ShardCall> calls) {
+        for (int index = 0; index < calls.size(); index++) {
+            Preloader.preloadChunk(calls, index, this::preloadAttempt);
+            handleCall(calls.get(index));
+        }
+    }
+
+    private int preloadAttempt(ShardCall call) {
+        if (call.receipt == null) return 0;
+        AssignedShard assigned = shardsById.get(call.shard);
+        Shard shard = assigned == null ? null : assigned.getShard();
+        return shard == null ? 0 : shard.preloadTask(call.receipt.taskRow());
+    }
+
+    private void handleCall(ShardCall call) {
         AssignedShard shard = shardsById.get(call.shard);
         if (shard == null) {
             call.reject(ShardResponse.Rejection.NOT_OWNER);

@@ -63,6 +63,11 @@ final class PendingHandOut implements CommitOutput.Recipient {
     }
 
     @Override
+    public int preloadMemory() {
+        return attempt + task.preloadMemory();
+    }
+
+    @Override
     public void onCommitted(byte[] bytes, int offset, int length) {
         long nowNanos = shard.context.getNanos();
         boolean isLatestAttempt = task.record.attempt == attempt;

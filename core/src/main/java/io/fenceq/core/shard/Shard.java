@@ -2,6 +2,7 @@ package io.fenceq.core.shard;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.IndexEntry;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ForeignShardReader;
 import io.fenceq.core.lease.ShardReader;
@@ -76,6 +77,11 @@ public final class Shard {
 
     public int getId() {
         return tenure.getShard();
+    }
+
+    /** See {@link Preloadable#preloadMemory}. */
+    public int preloadTask(RowDigest taskRow) {
+        return storage.rows.findRow(RowKeys.TASK, taskRow) instanceof TaskRow task ? task.preloadWithKey() : 0;
     }
 
     public boolean isOpen() {

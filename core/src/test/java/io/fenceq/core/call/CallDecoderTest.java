@@ -84,9 +84,7 @@ class CallDecoderTest {
     private List<ShardCall> decodeCalls(List<ShardRequest> requests) {
         var frame = new FieldWriter();
         requests.forEach(frame::writeDelimitedMessage);
-        List<ShardCall> calls = new ArrayList<>();
-        decoder.decodeCalls(frame.toByteString(), null, calls::add);
-        return calls;
+        return decoder.decodeCalls(frame.toByteString(), null);
     }
 
     private static ShardRequest createEnqueue(Random random) {

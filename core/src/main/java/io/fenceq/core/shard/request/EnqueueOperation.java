@@ -90,6 +90,12 @@ final class EnqueueOperation extends RequestOperation {
         shard.operations.startInOrder(this);
     }
 
+    @Override
+    public int preloadMemory() {
+        NewTask newTask = items[0].newTask;
+        return call.preloadMemory() + newTask.body.length + newTask.taskKey.length;
+    }
+
     private void requireRows() {
         for (int i = 0; i < items.length; i++) {
             items[i] = new Item(call.tasks.get(i));

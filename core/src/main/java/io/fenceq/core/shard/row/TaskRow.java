@@ -17,6 +17,7 @@ import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.storage.DigestRow;
 import io.fenceq.core.shard.storage.ReadWaiter;
+import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ArchivedKeys;
@@ -129,13 +130,13 @@ public final class TaskRow extends DigestRow {
         return getState() == TaskState.SCHEDULED;
     }
 
-    /** Returns whether the task has begun the step that {@code stepKey} names. */
     /** See {@code TaskLifecycle.blockLostStep}. */
     public boolean hasLostStep() {
         return !record.continuations.isEmpty()
                 && record.continuations.get(record.continuations.size() - 1).getAttempt() == 0;
     }
 
+    /** Returns whether the task has begun the step that {@code stepKey} names. */
     public boolean hasStep(StepKey stepKey) {
         int index = stepKey.step() - 2;
         return index >= 0
@@ -246,6 +247,23 @@ public final class TaskRow extends DigestRow {
         storedTimerKey = getTimerKey();
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
         storedBytes = value.getSerializedSize();
+    }
+
+    @Override
+    public int preloadMemory() {
+        return super.preloadMemory() + leaseIndex + storedBytes + record.attempt + (int) record.deadlineMillis;
+    }
+
+    /** Like {@link #preloadMemory}, with all that the end of an attempt reads. */
+    public int preloadWithKey() {
+        Row key = record.keyRow == null ? null : storage.rows.findRow(RowKeys.KEY, record.keyRow);
+        return preloadMemory()
+                + (key == null ? 0 : key.preloadMemory())
+                + record.history.size()
+                + record.taskKey.length
+                + record.orderingKey.length
+                + (storedBodyKey == null ? 0 : storedBodyKey.length)
+                + (storedStateKey == null ? 0 : storedStateKey.length);
     }
 
     @Override

@@ -15,6 +15,11 @@ public abstract class DigestRow extends Row {
     protected abstract byte getTable();
 
     @Override
+    public int preloadMemory() {
+        return super.preloadMemory() + (int) digest.low();
+    }
+
+    @Override
     public final ByteString getKey() {
         return digest.toRowKey(getTable());
     }

@@ -1,6 +1,7 @@
 package io.fenceq.core.shard.storage;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.lease.ShardReader;
 import io.fenceq.store.Mutations;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a row is pinned while it is being read, and from a change until that change's commit is confirmed. So
  * the store is current for every row that is not in memory, and no read can be overtaken by a write to its row.
  */
-public abstract class Row {
+public abstract class Row implements ShardReader.ValueCallback {
     protected final ShardStorage storage;
     private final ByteString key;
 
@@ -84,6 +85,18 @@ public abstract class Row {
 
     public final boolean isLoaded() {
         return isLoaded;
+    }
+
+    /** Ends the read that {@link RowCache} has started. */
+    @Override
+    public final void onValue(byte @Nullable [] value) {
+        if (value != null) decode(value);
+        storage.rows.finishLoad(this);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return pinCount + (firstWaiter == null ? 0 : firstWaiter.preloadMemory());
     }
 
     /** Makes {@code waiter} wait until the row is loaded. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.store.Mutations;
@@ -122,10 +123,17 @@ public final class RowCache {
         pin(row);
         if (changedRows.isEmpty()) {
             List<Row> batchRows = changedRows;
-            storage.tenure.afterCommit(() -> batchRows.forEach(this::unpin));
+            storage.tenure.afterCommit(() -> unpinRows(batchRows));
         }
         changedRows.add(row);
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
+    }
+
+    private void unpinRows(List<Row> rows) {
+        for (int index = 0; index < rows.size(); index++) {
+            Preloader.preloadChunk(rows, index);
+            unpin(rows.get(index));
+        }
     }
 
     /** Returns by how much the changed rows have grown since the last call. Call it between two atomic changes. */
@@ -165,9 +173,6 @@ public final class RowCache {
 
     private void loadRow(Row row, int expectedBytes) {
         pin(row);
-        row.cancelLoad = storage.reader.readRow(row.encodeKey(), expectedBytes, value -> {
-            if (value != null) row.decode(value);
-            finishLoad(row);
-        });
+        row.cancelLoad = storage.reader.readRow(row.encodeKey(), expectedBytes, row);
     }
 }

@@ -16,19 +16,22 @@ class FieldCodingTest {
     private static final int MESSAGE_COUNT = 2_000;
     private static final int LARGE_FIELD_NUMBER = 2_048;
 
-    private record Values(long varint, int fixed32, long fixed64, byte[] bytes) {
+    private record Values(long varint, int fixed32, long fixed64, ByteString bytes) {
         /** Lengths of one, two and three bytes are about equally likely. */
         static Values create(Random random) {
             byte[] bytes = new byte[random.nextInt(1 << (7 + 4 * random.nextInt(3)))];
             random.nextBytes(bytes);
             return new Values(
-                    random.nextLong() >>> random.nextInt(Long.SIZE), random.nextInt() | 1, random.nextLong(), bytes);
+                    random.nextLong() >>> random.nextInt(Long.SIZE),
+                    random.nextInt() | 1,
+                    random.nextLong(),
+                    ByteString.copyFrom(bytes));
         }
 
         byte[] encodeWithLibrary() throws IOException {
             ByteString.Output inner = ByteString.newOutput();
             CodedOutputStream innerOutput = CodedOutputStream.newInstance(inner);
-            innerOutput.writeByteArray(1, bytes);
+            innerOutput.writeBytes(1, bytes);
             innerOutput.writeFixed64(2, fixed64);
             innerOutput.flush();
             ByteString.Output outer = ByteString.newOutput();
@@ -50,7 +53,8 @@ class FieldCodingTest {
             var output = new FieldWriter();
             output.writePresentVarint(1, values.varint());
             int lengthOffset = output.beginMessage(2);
-            output.writePresentBytes(1, values.bytes(), 0, values.bytes().length);
+            output.writePresentBytes(
+                    1, values.bytes().toByteArray(), 0, values.bytes().size());
             output.writePresentFixed64(2, values.fixed64());
             output.endMessage(lengthOffset);
             output.writeFixed32(LARGE_FIELD_NUMBER, values.fixed32());
@@ -72,7 +76,7 @@ class FieldCodingTest {
             assertEquals(2, input.readFieldNumber());
             int outerEndOffset = input.enterMessage();
             assertEquals(1, input.readFieldNumber());
-            assertArrayEquals(values.bytes(), input.readBytes());
+            assertArrayEquals(values.bytes().toByteArray(), input.readBytes());
             // Leaving a message skips its unread fields.
             if (random.nextBoolean()) {
                 assertEquals(2, input.readFieldNumber());
@@ -88,7 +92,7 @@ class FieldCodingTest {
 
     @Test
     void readerRefusesEveryTruncationOfAField() throws IOException {
-        byte[] encoded = new Values(-1, 1, 2, new byte[200]).encodeWithLibrary();
+        byte[] encoded = new Values(-1, 1, 2, ByteString.copyFrom(new byte[200])).encodeWithLibrary();
 
         for (int length = 0; length < encoded.length; length++) {
             var input = new FieldReader(encoded, 0, length);

@@ -9,6 +9,7 @@ Found by developers (models), who ran `AdmissionControlTest` on further seeds. I
 | After a cold start with round trips of 3 to 25 ms, a load that fitted stayed refused on 2 of 30 seeds. The excessive base had hidden this. | Commits are confirmed in order, so with jitter a few more of them raise the mean latency above 1.25 times the base. The bulk window fell to 4. | The target allows for two standard deviations of the probe. |
 | With that allowance, a retry storm more than doubled the p99 on 3 of 40 seeds. | A probe ended while completions of the initial burst still delayed it, at 23 ms instead of 9. | An unexpectedly high result needs four rounds. |
 | After a cold start with recurring stalls, refusals lasted 12.6 s on 1 of 40 seeds. | While work waited, every stall was discounted as a gap between batches, so the target stayed below the latency. | A stall without queueing confirms the discounted ones. |
+| Four equal floods whose worker had few slots got 12,672 hand-outs in 5 s instead of about 23,800, on 1 of 100 seeds. | The first 18 refusals came just before a check and missed one queue. The check shortened the other three, so the fourth was never refused, and its enqueues took most of the capacity as regular work. | At the first refusals, every queue that is among the longest and has an eighth of the waiting cost counts as refused. That seed then had 23,681, and the other 59 of seeds 1 to 60 were unchanged. |
 
 **What failed.** For the 300 queues: halving the duration of the gateway's throttle, and letting single enqueues pass it.
 

@@ -40,4 +40,9 @@ class ColdStartSeedsTest {
     void stopsRefusingWithinASecondAfterAnOverloadOfManyQueues() {
         new AdmissionControlTest(25).completesMostOfItsCapacityAtThreeTimesCapacityAndRecovers(300, 1, 1);
     }
+
+    @Test
+    void keepsItsThroughputWhenTheFirstRefusalsMissAFloodedQueue() {
+        new AdmissionControlTest(23).keepsTheStoreBusyWithCompletionsWhenWorkersHaveFewSlots();
+    }
 }

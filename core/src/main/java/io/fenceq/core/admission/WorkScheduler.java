@@ -38,6 +38,9 @@ public final class WorkScheduler {
     /** Lets a queue that was served in full before an overload keep more than an equal share. */
     private static final int BULK_SHARE_DIVISOR = 4;
 
+    /** A queue with this fraction of the waiting cost can take most of the capacity if it alone stays regular. */
+    private static final int DOMINANT_SHARE_DIVISOR = 8;
+
     private final Context context;
     private final AdmissionControl owner;
     private final WorkWindows windows;
@@ -281,9 +284,22 @@ public final class WorkScheduler {
         return flow.hasRefusals() || !hasRefusals;
     }
 
+    /**
+     * The first refusals of an overload hit the long queues that happen to have an arrival at the limit. An equally long
+     * one without such an arrival would be served in full from then on, so it counts as refused too.
+     */
+    private void shareFirstRefusals(Collection<EnqueueFlow> flows, long nowNanos) {
+        if (hasRefusals || flows.stream().noneMatch(EnqueueFlow::hasRefusals)) return;
+        for (EnqueueFlow flow : flows) {
+            boolean isDominant = isAmongLongest(flow) && flow.getWaitingCost() >= waitingCost / DOMINANT_SHARE_DIVISOR;
+            if (isDominant && !flow.hasRefusals()) flow.recordRefusal(nowNanos);
+        }
+    }
+
     private void checkFlows() {
         long nowNanos = context.getNanos();
         Collection<EnqueueFlow> flows = enqueueFlowsByQueueId.values();
+        shareFirstRefusals(flows, nowNanos);
         for (EnqueueFlow flow : flows) {
             refuseExpiredEnqueues(flow);
             flow.forgetOldRefusals(nowNanos);

@@ -99,7 +99,8 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>-XX:TieredStopAtLevel=${test.compilerLevel}</argLine>
-            <environmentVariables><STATE_DIRECTORY>${project.build.directory}/state</STATE_DIRECTORY></environmentVariables>
+            <!-- New for each run: a broker refuses a database fixture that lacks the commits of an earlier run. -->
+            <environmentVariables><STATE_DIRECTORY>${project.build.directory}/state/${maven.build.timestamp}</STATE_DIRECTORY></environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <!-- Applies to each test and lifecycle method without @Timeout. -->

@@ -17,6 +17,6 @@ so the selector always had a partition that might yield a task, and the poll nev
 without evicted partitions, are awaited as before.
 
 **Unexplained.** On real processes with a 96 MiB heap and a store on loopback, six consecutive empty polls of 8,000 queues without permits took 1.0 s each, against at most 80 ms in one run of 0.4.1.
-The first guess was the credit held for [a first missed turn](missed-turns.md), but the time stayed the same without it.
+The first guess was the credit held for [a first missed turn](../../missed-turns.md), but the time stayed the same without it.
 
 **Test.** `EvictedRateLimitScenarioTest`. Three cases get `UNAVAILABLE` without the fix, and the other two fail if the new probes ignore every task.

@@ -23,6 +23,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Where the time goes, and pacing the event loops](event-loop-pacing.md) | Wake-ups against batch size |
 | [Requests pass the gateway as bytes](flat-gateway.md) | What the gateway keeps of a request |
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
+| [What the flat path gained in a cluster](flat-path-measurements.md) | Alternating runs against 0.4.1, and why the gain is small |
 | [An owner without message objects](flat-owner.md) | Decoding in place, tables by digest, and one output buffer per commit |
 | [Spacing store requests](request-pacing.md) | When an owner sends a store request |
 | [Dispatch](dispatch.md) | Matching tasks and workers across brokers |

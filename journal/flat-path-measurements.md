@@ -1,0 +1,40 @@
+# What the flat path gained in a cluster
+
+## Method
+
+An idle 32-vCPU AMD EPYC VM ran a7faaf5 and the new build alternately, three times each, on JDK 25. Three brokers and three store nodes had 12 cores, and the
+generator the other 20. The workload was `peer` with a million ordering keys and 10,000 slots per worker.
+
+## The owner alone (8a5824e5)
+
+100,000 tasks/s, with 11 s measured. All six histories passed. CPU time per task in µs, one figure per run:
+
+| Threads | a7faaf5 | 8a5824e5 |
+|---|---|---|
+| Owners | 20.3, 20.3, 20.3 | 18.1, 18.0, 17.8 |
+| Gateways | 22.6, 23.3, 22.5 | 24.8, 25.1, 25.0 |
+| The store's group threads | 12.1, 12.1, 12.3 | 12.6, 12.4, 12.2 |
+| **All servers** | **80.8, 76.8, 79.0** | **77.7, 77.6, 75.4** |
+
+**The total gain is within the noise.** The owner saved 2.3 µs, about as much as [in its loop](flat-owner.md), and the gateway, which did not yet pass bytes on, lost as much.
+At 170,000 tasks/s, 8a5824e5 kept up in one run (p99 77 ms, 51.5 µs), and completed 164,696 and 156,295 tasks/s in the others.
+
+## With the gateway, SDK and store changes (e42e8dd8)
+
+Each run rose through 50,000 and 100,000 tasks/s to a step of 60 s.
+
+| Build | Offered tasks/s | Completed tasks/s | Dispatch p99 (ms) | Server CPU per task (µs) |
+|---|---|---|---|---|
+| a7faaf5 | 130,000 | 130,087; 130,101; 130,081 | 122; 29; 89 | 64; 64; 63 |
+| e42e8dd8 | 180,000 | 154,971; 159,317; 157,390 | **Not held:** 6 to 10% of the enqueues failed | 50.9; 48.4; 49.5 |
+
+The rates differ, and CPU time per task falls as batches grow, so **these rows do not show a gain.** In a further step of 5 s at 180,000 tasks/s, a7faaf5 completed 139,294,
+177,982 and 129,318 tasks/s, at 67, 46 and 73 µs. The roofline is 4.5 µs.
+
+## Wrong guess
+
+That the owner's loop predicts its cost in a cluster. The loop takes 4.4 µs at best, and the same code 18 µs at 100,000 tasks/s and 12.7 µs at 170,000. The busiest thread of the store's groups
+was about 72% busy at both rates in five of six runs. This suggests that a cost per batch dominates: wake-ups, system calls and cold caches. No profile of an idle cluster has confirmed that yet.
+
+At 180,000 tasks/s the servers used under 8 of their 12 cores. `cluster up` gives each broker one owner thread and the store one group, and those threads were the busiest.
+Larger batches and more of these threads are the next things to try.

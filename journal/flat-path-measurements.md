@@ -31,6 +31,19 @@ Each run rose through 50,000 and 100,000 tasks/s to a step of 60 s.
 The rates differ, and CPU time per task falls as batches grow, so **these rows do not show a gain.** In a further step of 5 s at 180,000 tasks/s, a7faaf5 completed 139,294,
 177,982 and 129,318 tasks/s, at 67, 46 and 73 µs. The roofline is 4.5 µs.
 
+## At equal rates (9be509ec)
+
+These steps are short: 12 s measured at 140,000 tasks/s, and 8 s of `reference` with 0.5% store timeouts. The host took CPU from the VM in the first and third run of a7faaf5, and in the third of 9be509ec.
+
+| | a7faaf5 | 9be509ec |
+|---|---|---|
+| 140,000 tasks/s: server CPU per task (µs) | 77 (fell behind), 63, 61 | **49, 47, 51** |
+| 140,000 tasks/s: dispatch p99 (ms) | 4,112; 231; 36 | 33; 29; 141 |
+| `reference`: server CPU per task (µs) | 293, 287, 286 | 274, 277, 284 |
+| `reference`: dispatch p99 (ms) | 26.0, 7.3, 16.9 | 6.5, 7.4, 11.1 |
+
+So all changes together save about 22% of the CPU time at a high rate, and 3% on `reference`.
+
 ## Wrong guess
 
 That the owner's loop predicts its cost in a cluster. The loop takes 4.4 µs at best, and the same code 18 µs at 100,000 tasks/s and 12.7 µs at 170,000. The busiest thread of the store's groups

@@ -41,6 +41,7 @@ The timeline now comes from the control file, because Amazon Aurora is reported 
 | Only the first kind of evidence | A failover would need an operator whenever a broker fails with the primary. |
 | The second kind only with a witness | It would close the second gap below, but a site that fails with all its brokers would need a recovery and a replay although its standby lost nothing. |
 | Confirm nothing once the synchronous standby is no longer awaited | It stops the cluster when an operator or a failover manager gives up a dead standby. |
+| Count only a witness that saw the server fail | It would close the third gap below, but refuse every promotion for which the brokers were stopped first, or were killed. |
 | Accept a dump whose witnesses confirm it | One table says nothing about a partial dump or a subscription that is still copying. |
 | A restore's marker at every unverified start | A reboot would invalidate all receipts, move IDs above 2^53 and start tasks at attempt 200,000,000. |
 | File times from `pg_stat_file`, or the server's address | `cp -a` and snapshots keep the times, and a standby can take over an address. |
@@ -55,7 +56,8 @@ the files of T replace the server. Every byte that a remaining broker can read i
 - A crash, which equals an earlier copy of the files.
 - The failover to the only standby, which equals that to a cascading standby, or to one that was cut off and then no longer awaited.
 - A promotion that all witnesses confirm, which equals one in which they had stopped and a later broker is missing. 0.4.1 refused this form if the standby was asynchronous or had a `restore_command`,
-  and paid with the false refusals above. Four of its tests asserted such refusals, and were removed with it.
+  and paid with the false refusals above. Its tests asserted both a refusal and, as an expected failure, an acceptance of equal files, which no rule satisfies.
+  Their successors assert what can be decided: a refusal without the listed witnesses, no reused epoch with them, and a refusal of running brokers too once the later one returns.
 
 Unless a running broker and all other witnesses confirm a restart or a synchronous failover, all epochs rise by the milliseconds since the last stored commit, so task IDs are not reused even then.
 

@@ -310,6 +310,46 @@ class DataLossDetectorTest {
         assertTakesOverAndCommits(client, 2);
     }
 
+    @Test
+    void refusesAsynchronousStandbyWhileOneOfTwoWitnessesIsMissing() throws Exception {
+        waitForRecord(1, 0);
+        addMissingWitness();
+        waitUntilReplayed(standby);
+        store.close();
+        primary.kill();
+        standby.promote();
+
+        clients.assertRefused(getUrl(), stateDirectory, "only 1 of the 2 brokers");
+    }
+
+    /**
+     * Without the later client's state directory, the servers and all other files equal those of {@link
+     * #acceptsSynchronousStandbyThatWasDetachedBeforePromotion} or {@link
+     * #acceptsCurrentAsynchronousStandbyOnceWitnessArrivesAndEndsTenures}.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reusesNoEpochOfUnlistedWitnessAndRefusesStandbyWhenItReturns(
+            boolean wasSynchronous, @TempDir Path laterStateDirectory) throws Exception {
+        if (wasSynchronous) detachSynchronousStandby();
+        else standby.kill();
+        primary.changeSetting("synchronous_standby_names", "");
+        long lostEpoch;
+        try (BlockingStore laterClient =
+                connectClient(getUrl() + "&acceptAsynchronousStandbys=true", laterStateDirectory)) {
+            lostEpoch = assertTakesOverAndCommits(laterClient, 2);
+        }
+        store.close();
+        promoteStandby(standby);
+
+        BlockingStore client = connectClient(getUrl(), stateDirectory);
+        assertTrue(assertTakesOverAndCommits(client, 2) > lostEpoch);
+        clients.assertRefused(getUrl(), laterStateDirectory, "lacks commits that a broker has seen");
+        assertEquals(
+                WriteResult.UNKNOWN,
+                writeOnce(client, createCommit(3, "refused")).join());
+    }
+
     /** After a power loss, the file can lack confirmed commits, and so agree with a standby that lacks them too. */
     @Test
     void refusesAsynchronousStandbyWhoseWitnessIsFromEarlierBoot(@TempDir Path rebootedDirectory) throws Exception {

@@ -242,6 +242,7 @@ class WitnessTest {
         long startMillis = System.currentTimeMillis();
         store.write(WriteOperation.createLeaseProbe(0));
         store.close();
+        waitUntilIdle();
         long endMillis = System.currentTimeMillis();
         commitOnConcurrentCopy(stateDirectory);
         if (isWitnessLate) commitWithNewClient(url, null, 1);
@@ -254,6 +255,7 @@ class WitnessTest {
     @Test
     void exportsNoTimeOfIdlePeriodThatPrecedesLoss() throws Exception {
         store.close();
+        waitUntilIdle();
         commitWithNewClient(url, stateDirectory, 1);
         copyFiles();
         long expectedMillis = readEndOfHistoryMillis();
@@ -290,6 +292,29 @@ class WitnessTest {
 
         clients.assertRefused(copy.getUrl("postgres"), upgradedStateDirectory, "lacks commits");
         clients.assertRefused(copy.getUrl("postgres"), null, "lacks commits");
+    }
+
+    /** Without the later client's state directory, this equals a primary that has restarted in standby mode. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void refusesEarlierCopyOfPrimaryThatStartedInStandbyMode(boolean isWitnessLate, @TempDir Path laterStateDirectory)
+            throws Exception {
+        store.close();
+        copy.copyBaseBackup(server, "pg_basebackup");
+        // Removes primary_conninfo.
+        Files.writeString(copy.getDataDirectory().resolve("postgresql.auto.conf"), "");
+        long lostEpoch;
+        try (BlockingStore laterClient = clients.connectClient(url, laterStateDirectory)) {
+            lostEpoch = assertTakesOverAndCommits(laterClient, 1);
+        }
+        replaceServerWithCopy();
+        copy.promote();
+
+        clients.assertRefused(url, null, "is not known to have been synchronous");
+        if (isWitnessLate)
+            assertTrue(assertTakesOverAndCommits(clients.connectClient(url, stateDirectory), 1) > lostEpoch);
+        clients.assertRefused(url, laterStateDirectory, "lacks commits that a broker has seen");
+        clients.assertRefused(url, stateDirectory, "lacks commits that a broker has seen");
     }
 
     @Test
@@ -451,6 +476,10 @@ class WitnessTest {
         try (BlockingStore client = clients.connectClient(clientUrl, clientStateDirectory)) {
             assertTakesOverAndCommits(client, sequence);
         }
+    }
+
+    private void waitUntilIdle() throws Exception {
+        server.waitUntilTrue("SELECT max(committed_at) < now() - interval '1 s' FROM fenceq.witnesses");
     }
 
     private long assertHistoryEndsBetween(long startMillis, long endMillis) throws IOException {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.StoreExporter;
@@ -120,7 +121,10 @@ public final class ExporterConformance {
             byte[] value = new byte[VALUE_BYTES];
             Arrays.fill(value, (byte) sequence);
             long variant = (i + sequence) % 7;
-            long expiresAtMillis = variant == 1 ? sequence : variant == 2 ? sequence + 1000 : Mutations.NEVER_EXPIRES;
+            // The contract of ArchivedKeys forbids the later delete of a row that has not expired.
+            long lifetimeMillis = ArchivedKeys.isArchived(key[0]) ? 1 : 1000;
+            long expiresAtMillis =
+                    variant == 1 ? sequence : variant == 2 ? sequence + lifetimeMillis : Mutations.NEVER_EXPIRES;
             if (variant == 0) mutations.delete(key);
             else mutations.put(key, value, expiresAtMillis);
             if (variant <= 1) expectedRows.remove(HexFormat.of().formatHex(key));

@@ -1,64 +1,107 @@
 package io.fenceq.store.raft.state;
 
+import static io.fenceq.store.raft.state.MutationBuffer.PREFETCH_COUNT;
+
+import io.fenceq.store.raft.state.archive.RadixSort;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Sorts mutation indexes by shard and key. It sorts primitive longs that hold 4 key bytes each, and continues with the
- * next bytes only among ties, so it reads a key a few times instead of once per comparison.
+ * Iterates mutations in the order of their shards and keys, and has loaded each into the CPU cache when it returns it.
+ *
+ * <p>It sorts primitive longs, each with the first bits of a key above the mutation's index. It orders the ties only when
+ * the iteration reaches them, so that a mutation misses the cache once.
  */
 final class KeySorter {
     private static final VarHandle CHUNK = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final int INDEX_BITS = 28;
-    private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
-    private static final int CHUNK_BYTES = 4;
+    private static final int CHUNK_BYTES = Integer.BYTES;
     /** Holds the number of remaining key bytes, up to {@code CHUNK_BYTES + 1}, so that a prefix sorts first. */
     private static final int LENGTH_BITS = 3;
 
-    private KeySorter() {}
+    private final MutationBuffer buffer;
+    private final long[] items;
+    private final int indexBits;
+    private final int[] prefetchedIndexes = new int[PREFETCH_COUNT];
+
+    // Invariant: nextItem <= sortedCount <= prefetchedCount <= items.length.
+    private int nextItem;
+    private int sortedCount;
+    private int prefetchedCount;
+
+    /** It is fastest if {@code indexes} ascend. */
+    KeySorter(MutationBuffer buffer, int[] indexes) {
+        this.buffer = buffer;
+        int indexUnion = 0;
+        int prefixUnion = 0;
+        for (int index : indexes) {
+            indexUnion |= index;
+            prefixUnion |= buffer.getPrefix(index);
+        }
+        indexBits = countBits(indexUnion);
+        int droppedBits = Math.max(0, countBits(prefixUnion) + Integer.SIZE + indexBits - (Long.SIZE - 1));
+        items = new long[indexes.length];
+        for (int i = 0; i < items.length; i++) {
+            int index = indexes[i];
+            long head = (long) buffer.getPrefix(index) << Integer.SIZE | readChunk(index, 1) >>> LENGTH_BITS;
+            items[i] = head >>> droppedBits << indexBits | index;
+        }
+        RadixSort.sortRange(items, 0, items.length);
+    }
 
     /** Sorts {@code indexes} in place. */
     static void sortByKey(MutationBuffer buffer, int[] indexes) {
-        long[] items = new long[indexes.length];
-        for (int i = 0; i < items.length; i++)
-            items[i] = (long) buffer.getPrefix(indexes[i]) << INDEX_BITS | indexes[i];
-        Arrays.sort(items);
-        for (int start = 0, end; start < items.length; start = end) {
-            end = findEndOfTies(items, start, items.length);
-            sortRange(buffer, items, start, end, 1);
-        }
-        for (int i = 0; i < items.length; i++) indexes[i] = (int) (items[i] & INDEX_MASK);
+        var sorter = new KeySorter(buffer, indexes);
+        for (int i = 0; i < indexes.length; i++) indexes[i] = sorter.takeNextIndex();
     }
 
-    /** Sorts items whose keys have the same first {@code depth} bytes. */
-    private static void sortRange(MutationBuffer buffer, long[] items, int from, int to, int depth) {
-        if (to - from < 2) return;
-        int sum = 0;
-        for (int i = from; i < to; i++) {
-            if ((i - from) % MutationBuffer.PREFETCH_COUNT == 0)
-                sum += prefetchChunks(buffer, items, i, Math.min(to, i + MutationBuffer.PREFETCH_COUNT), depth);
-            int index = (int) (items[i] & INDEX_MASK);
-            items[i] = readChunk(buffer, index, depth) << INDEX_BITS | index;
+    boolean hasNext() {
+        return nextItem < items.length;
+    }
+
+    int takeNextIndex() {
+        if (nextItem == sortedCount) {
+            sortedCount = findEndOfTies(nextItem, items.length);
+            while (prefetchedCount < sortedCount) prefetchItems();
+            if (sortedCount - nextItem > 1) sortTies(nextItem, sortedCount, 1);
         }
-        Prefetches.consumeSum(sum);
-        Arrays.sort(items, from, to);
+        return getIndex(nextItem++);
+    }
+
+    private void prefetchItems() {
+        int count = Math.min(PREFETCH_COUNT, items.length - prefetchedCount);
+        for (int i = 0; i < count; i++) prefetchedIndexes[i] = getIndex(prefetchedCount++);
+        buffer.prefetchMutations(prefetchedIndexes, 0, count);
+    }
+
+    /** Sorts items whose keys have the same shard and the same first {@code minDepth} bytes. */
+    private void sortTies(int from, int to, int minDepth) {
+        int depth = measureCommonPrefix(from, to, minDepth);
+        for (int i = from; i < to; i++) items[i] = readChunk(getIndex(i), depth) << indexBits | getIndex(i);
+        RadixSort.sortRange(items, from, to);
         for (int start = from, end; start < to; start = end) {
-            end = findEndOfTies(items, start, to);
-            boolean hasMoreBytes = (items[start] >>> INDEX_BITS & (1 << LENGTH_BITS) - 1) > CHUNK_BYTES;
-            if (hasMoreBytes) sortRange(buffer, items, start, end, depth + CHUNK_BYTES);
+            end = findEndOfTies(start, to);
+            boolean hasMoreBytes = (items[start] >>> indexBits & (1 << LENGTH_BITS) - 1) > CHUNK_BYTES;
+            if (end - start > 1 && hasMoreBytes) sortTies(start, end, depth + CHUNK_BYTES);
         }
     }
 
-    private static int prefetchChunks(MutationBuffer buffer, long[] items, int from, int to, int depth) {
-        int sum = 0;
-        for (int i = from; i < to; i++)
-            sum += buffer.getBytes()[buffer.getKeyOffset((int) (items[i] & INDEX_MASK)) + depth - 1];
-        return sum;
+    private int measureCommonPrefix(int from, int to, int minLength) {
+        byte[] bytes = buffer.getBytes();
+        int firstOffset = buffer.getKeyOffset(getIndex(from));
+        int length = buffer.getKeyLength(getIndex(from));
+        for (int i = from + 1; i < to && length > minLength; i++) {
+            int offset = buffer.getKeyOffset(getIndex(i));
+            int mismatch = Arrays.mismatch(
+                    bytes, firstOffset, firstOffset + length, bytes, offset, offset + buffer.getKeyLength(getIndex(i)));
+            if (mismatch >= 0) length = mismatch;
+        }
+        return length;
     }
 
-    private static long readChunk(MutationBuffer buffer, int index, int depth) {
+    /** Returns the key's bytes from {@code depth} on, padded with zeros, above {@link #LENGTH_BITS}. */
+    private long readChunk(int index, int depth) {
         byte[] bytes = buffer.getBytes();
         int offset = buffer.getKeyOffset(index) + depth;
         int remainingLength = buffer.getKeyLength(index) - depth;
@@ -72,9 +115,17 @@ final class KeySorter {
         return chunk << LENGTH_BITS | Math.min(remainingLength, CHUNK_BYTES + 1);
     }
 
-    private static int findEndOfTies(long[] items, int start, int to) {
+    private int findEndOfTies(int start, int to) {
         int end = start + 1;
-        while (end < to && items[end] >>> INDEX_BITS == items[start] >>> INDEX_BITS) end++;
+        while (end < to && (items[end] ^ items[start]) >>> indexBits == 0) end++;
         return end;
+    }
+
+    private int getIndex(int item) {
+        return (int) items[item] & (1 << indexBits) - 1;
+    }
+
+    private static int countBits(int value) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(value);
     }
 }

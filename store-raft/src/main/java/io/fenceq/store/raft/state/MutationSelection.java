@@ -2,8 +2,8 @@ package io.fenceq.store.raft.state;
 
 import static io.fenceq.store.raft.state.MutationBuffer.PREFETCH_COUNT;
 
+import io.fenceq.store.ArchivedKeys;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The mutations of one {@link MutationBuffer} that {@link NetEffectWriter} must write. Each step handles {@link
@@ -15,12 +15,9 @@ final class MutationSelection {
     private final int[] chunkIndexes = new int[PREFETCH_COUNT];
     private final long[] chunkHashes = new long[PREFETCH_COUNT];
 
-    private final BitSet archivedPuts = new BitSet();
+    private final IntList archivedPuts = new IntList();
 
-    /** The archived puts of which RocksDB may hold an earlier version. */
-    private final BitSet movedPuts = new BitSet();
-
-    // The selected mutations, and the hashes of their keys.
+    // The mutations that change RocksDB, and the hashes of their keys.
     private int[] indexes = new int[PREFETCH_COUNT];
     private long[] hashes = new long[PREFETCH_COUNT];
     private int count;
@@ -33,22 +30,23 @@ final class MutationSelection {
 
     /**
      * Adds the mutations with {@code fromIndex <= index < limit} that are the last of their keys below {@code versionLimit},
-     * except the deletes of keys that RocksDB does not hold.
+     * except the deletes of keys that RocksDB does not hold. An archived put also deletes its key from RocksDB.
      */
     void addLastVersions(int fromIndex, int limit, int versionLimit) {
         for (int index = fromIndex; index < limit; ) index = addChunk(index, limit, versionLimit);
     }
 
-    /** Removes the mutations whose keys have a mutation below {@code newerLimit} in {@code newer}. */
+    /**
+     * Removes the changes of RocksDB whose keys have a mutation below {@code newerLimit} in {@code newer}. Archived puts stay:
+     * they are rarely replaced, and by the contract of {@link ArchivedKeys} none outlives the row that replaces it.
+     */
     void removeReplaced(MutationBuffer newer, int newerLimit) {
         if (newerLimit == 0) return;
         int keptCount = 0;
         for (int i = 0; i < count; i++) {
             if (i % PREFETCH_COUNT == 0)
                 Prefetches.consumeSum(newer.prefetchSlots(hashes, i, Math.min(count, i + PREFETCH_COUNT)));
-            if (newer.mayContain(hashes[i]) && isReplaced(i, newer, newerLimit)) {
-                movedPuts.clear(indexes[i]);
-            } else {
+            if (!newer.mayContain(hashes[i]) || !isReplaced(i, newer, newerLimit)) {
                 indexes[keptCount] = indexes[i];
                 hashes[keptCount++] = hashes[i];
             }
@@ -59,32 +57,26 @@ final class MutationSelection {
     /** Call it once, after the last {@link #removeReplaced} and before the rows are written. */
     void addKeysToFilters() {
         for (int i = 0; i < count; i++) {
-            if (isArchived(indexes[i])) continue;
-            if (buffer.isDelete(indexes[i])) deleteCount++;
+            if (isTombstone(indexes[i])) deleteCount++;
             else getFilter(indexes[i]).addKey(hashes[i]);
         }
         for (RowFamily family : RowFamily.values())
             database.getKeyFilter(family).flushKeys();
     }
 
-    /** Returns the indexes of all selected mutations in key order, which the archive requires and a memtable inserts fastest. */
-    int[] getSortedIndexes() {
-        int[] sortedIndexes = Arrays.copyOf(indexes, count);
-        KeySorter.sortByKey(buffer, sortedIndexes);
-        return sortedIndexes;
+    /** Returns the indexes of the mutations that change RocksDB, in ascending order. */
+    int[] getRowIndexes() {
+        return Arrays.copyOf(indexes, count);
     }
 
-    boolean isArchived(int index) {
-        return archivedPuts.get(index);
+    /** Returns the indexes of the puts for the archive, in ascending order. Call it once. */
+    int[] takeArchivedIndexes() {
+        return archivedPuts.removeAll();
     }
 
-    /** Returns whether RocksDB may hold an earlier version of the archived put at {@code index}. */
-    boolean isMoved(int index) {
-        return movedPuts.get(index);
-    }
-
-    int getMovedCount() {
-        return movedPuts.cardinality();
+    /** Returns whether the mutation at {@code index} deletes its key from RocksDB. */
+    boolean isTombstone(int index) {
+        return buffer.isDelete(index) || buffer.isArchivedPut(index);
     }
 
     int getDeleteCount() {
@@ -109,12 +101,8 @@ final class MutationSelection {
     }
 
     private void addMutation(int index, long hash) {
-        if (buffer.isArchivedPut(index)) {
-            archivedPuts.set(index);
-            if (getFilter(index).mayContain(hash)) movedPuts.set(index);
-        } else if (buffer.isDelete(index) && !getFilter(index).mayContain(hash)) {
-            return;
-        }
+        if (buffer.isArchivedPut(index)) archivedPuts.add(index);
+        if (isTombstone(index) && !getFilter(index).mayContain(hash)) return;
         if (count == indexes.length) {
             indexes = Arrays.copyOf(indexes, 2 * count);
             hashes = Arrays.copyOf(hashes, 2 * count);

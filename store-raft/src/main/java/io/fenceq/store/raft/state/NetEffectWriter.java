@@ -2,10 +2,11 @@ package io.fenceq.store.raft.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceq.store.MutationReader;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.state.archive.ArchiveBatch;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -52,18 +53,20 @@ final class NetEffectWriter {
                 selection.removeReplaced(other, other.getLimit(horizonPosition));
         }
         selection.addKeysToFilters();
-        int[] indexes = selection.getSortedIndexes();
-        putCount.add(indexes.length - selection.getDeleteCount());
-        tombstoneCount.add((long) selection.getDeleteCount() + selection.getMovedCount());
+        int[] rowIndexes = selection.getRowIndexes();
+        int[] archivedIndexes = selection.takeArchivedIndexes();
+        putCount.add((long) archivedIndexes.length + rowIndexes.length - selection.getDeleteCount());
+        tombstoneCount.add(selection.getDeleteCount());
 
         try (WriteBatch batch = new WriteBatch()) {
             metadata.writeConsistentIndexTo(batch);
             database.writeBatch(batch);
         }
-        try (ArchiveBatch archivedRows = new ArchiveBatch(database.getArchive())) {
-            for (int start = 0; start < indexes.length; start += MutationBuffer.PREFETCH_COUNT)
-                writeChunk(buffer, selection, indexes, start, archivedRows, metadata);
-            archivedRows.commitRows();
+        archiveRows(buffer, archivedIndexes, metadata.leasesByShard());
+        // A memtable inserts keys fastest in their order.
+        for (var sorted = new KeySorter(buffer, rowIndexes); sorted.hasNext(); ) {
+            int index = sorted.takeNextIndex();
+            writeRow(buffer, index, selection.isTombstone(index));
         }
         try (WriteBatch batch = rows.takeWriteBatch()) {
             metadata.writeTo(batch);
@@ -71,40 +74,26 @@ final class NetEffectWriter {
         }
     }
 
-    /** Writes up to {@link MutationBuffer#PREFETCH_COUNT} of {@code indexes}, from {@code start}. */
-    private void writeChunk(
-            MutationBuffer buffer,
-            MutationSelection selection,
-            int[] indexes,
-            int start,
-            ArchiveBatch archivedRows,
-            Metadata metadata)
-            throws RocksDBException, IOException {
-        int end = Math.min(indexes.length, start + MutationBuffer.PREFETCH_COUNT);
-        buffer.prefetchMutations(indexes, start, end);
-        int shard = -1;
-        long shardTimeMillis = 0;
-        for (int i = start; i < end; i++) {
-            int index = indexes[i];
-            MutationReader mutation = buffer.readMutation(index);
-            if (!selection.isArchived(index)) {
-                writeRow(buffer, index, mutation, mutation.isDelete());
-                continue;
+    private void archiveRows(MutationBuffer buffer, int[] indexes, Map<Integer, LeaseRecord> leasesByShard)
+            throws IOException {
+        try (var batch = new ArchiveBatch(database.getArchive(), indexes.length)) {
+            int shard = -1;
+            long shardTimeMillis = 0;
+            for (var sorted = new KeySorter(buffer, indexes); sorted.hasNext(); ) {
+                int index = sorted.takeNextIndex();
+                if (buffer.getShard(index) != shard) {
+                    shard = buffer.getShard(index);
+                    shardTimeMillis = requireNonNull(leasesByShard.get(shard)).shardTimeMillis();
+                }
+                batch.addRow(shard, shardTimeMillis, buffer.getBytes(), buffer.readMutation(index));
             }
-            if (buffer.getShard(index) != shard) {
-                shard = buffer.getShard(index);
-                shardTimeMillis =
-                        requireNonNull(metadata.leasesByShard().get(shard)).shardTimeMillis();
-            }
-            archivedRows.addRow(shard, shardTimeMillis, buffer.getBytes(), mutation);
-            if (selection.isMoved(index)) writeRow(buffer, index, mutation, /* isDelete= */ true);
+            batch.commitRows();
         }
     }
 
-    private void writeRow(MutationBuffer buffer, int index, MutationReader mutation, boolean isDelete)
-            throws RocksDBException {
+    private void writeRow(MutationBuffer buffer, int index, boolean isDelete) throws RocksDBException {
         int familyId = database.getFamilyId(buffer.getFamily(index));
-        rows.addMutation(familyId, buffer.getShard(index), buffer.getBytes(), mutation, isDelete);
+        rows.addMutation(familyId, buffer.getShard(index), buffer.getBytes(), buffer.readMutation(index), isDelete);
         if (!rows.isFull()) return;
         try (WriteBatch batch = rows.takeWriteBatch()) {
             database.writeBatch(batch);

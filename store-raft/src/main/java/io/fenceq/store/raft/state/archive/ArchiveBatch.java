@@ -16,11 +16,13 @@ public final class ArchiveBatch implements Closeable {
     private final Archive archive;
     private final List<SegmentWriter> writers = new ArrayList<>();
     private final LongStream.Builder segmentIds = LongStream.builder();
-    private final LongStream.Builder entries = LongStream.builder();
     private final int[] slotsByLifetimeClass = new int[Long.SIZE];
     private final byte[] key = new byte[RowBlock.MAX_KEY_BYTES];
+    private final long[] entries;
+    private int entryCount;
 
-    public ArchiveBatch(Archive archive) {
+    public ArchiveBatch(Archive archive, int maxRowCount) {
+        entries = new long[maxRowCount];
         this.archive = archive;
         Arrays.fill(slotsByLifetimeClass, -1);
     }
@@ -33,7 +35,7 @@ public final class ArchiveBatch implements Closeable {
         int keyLength = Archive.SHARD_BYTES + put.getKeyLength();
         ByteBuffer.wrap(key).putShort((short) shard).put(source, put.getKeyOffset(), put.getKeyLength());
         writers.get(slot).addRow(key, keyLength, expiresAtMillis, source, put.getValueOffset(), put.getValueLength());
-        entries.add(Archive.hashKey(key, keyLength) | slot);
+        entries[entryCount++] = Archive.hashKey(key, keyLength) | slot;
     }
 
     /** Makes the files durable and adds them to the archive, on the writer thread. */
@@ -41,13 +43,12 @@ public final class ArchiveBatch implements Closeable {
         if (writers.isEmpty()) return;
         List<ArchiveFile> files = new ArrayList<>();
         for (SegmentWriter writer : writers) files.add(writer.finishSegment());
-        long[] sortedEntries = entries.build().toArray();
-        Arrays.sort(sortedEntries);
-        var filter = new RunFilter(sortedEntries.length, RunFilter.MAX_BITS_PER_ENTRY);
+        RadixSort.sortRange(entries, 0, entryCount);
+        var filter = new RunFilter(entryCount, RunFilter.MAX_BITS_PER_ENTRY);
         try (var index = new IndexRunWriter(
                 archive.createPath(IndexRun.EXTENSION), segmentIds.build().toArray(), filter, () -> {})) {
-            for (long entry : sortedEntries)
-                index.addEntry(entry & ~IndexRun.SLOT_MASK, (int) (entry & IndexRun.SLOT_MASK));
+            for (int i = 0; i < entryCount; i++)
+                index.addEntry(entries[i] & ~IndexRun.SLOT_MASK, (int) (entries[i] & IndexRun.SLOT_MASK));
             files.add(index.finishRun());
         }
         archive.replaceFiles(List.of(), files);

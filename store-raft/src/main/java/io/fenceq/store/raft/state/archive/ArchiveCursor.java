@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,14 +23,10 @@ public final class ArchiveCursor {
 
     private final byte[] previousKey = new byte[RowBlock.MAX_KEY_BYTES];
 
-    ArchiveCursor(Collection<Segment> segments, byte[] fromKey) throws IOException {
-        this(segments, fromKey, Runnable::run);
-    }
-
-    ArchiveCursor(Collection<Segment> segments, byte[] fromKey, Executor seekThreads) throws IOException {
+    /** @param inputs cursors that have not been moved */
+    ArchiveCursor(List<SegmentCursor> inputs, byte[] fromKey, Executor seekThreads) throws IOException {
         Queue<SegmentCursor> nonEmptyCursors = new ConcurrentLinkedQueue<>();
-        ParallelReads.readAll(List.copyOf(segments), seekThreads, segment -> {
-            var cursor = new SegmentCursor(segment);
+        ParallelReads.readAll(inputs, seekThreads, cursor -> {
             if (cursor.seekKey(fromKey)) nonEmptyCursors.add(cursor);
         });
         cursors = nonEmptyCursors.toArray(new SegmentCursor[Math.max(1, nonEmptyCursors.size())]);

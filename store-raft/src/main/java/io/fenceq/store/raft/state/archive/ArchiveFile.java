@@ -9,7 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 
 /** An immutable file of blocks, each followed by its CRC-32C. The last block is a footer, and its length ends the file. */
-abstract class ArchiveFile {
+abstract class ArchiveFile implements BlockReader {
     static final int CHECKSUM_BYTES = Integer.BYTES;
 
     private static final int FINGERPRINT_BYTES = 4096;
@@ -45,13 +45,19 @@ abstract class ArchiveFile {
         return readBlock(endOffset - CHECKSUM_BYTES - length, length);
     }
 
-    /** Returns a heap buffer that starts at index 0 of its array. {@code length} excludes the checksum. */
+    @Override
     @SuppressWarnings("ByteBufferBackingArray") // readBytes allocates the buffer.
-    final ByteBuffer readBlock(long offset, int length) throws IOException {
+    public final ByteBuffer readBlock(long offset, int length) throws IOException {
         if (length < 0) throw createCorruption(offset);
-        ByteBuffer block = readBytes(offset, length + CHECKSUM_BYTES);
-        if (block.getInt(length) != computeChecksum(block.array(), length)) throw createCorruption(offset);
-        return block.limit(length);
+        return verifyBlock(readBytes(offset, length + CHECKSUM_BYTES).array(), offset);
+    }
+
+    /** Returns the content of the block that was read from {@code offset}, which ends with its checksum. */
+    final ByteBuffer verifyBlock(byte[] block, long offset) throws IOException {
+        int length = block.length - CHECKSUM_BYTES;
+        ByteBuffer content = ByteBuffer.wrap(block);
+        if (content.getInt(length) != computeChecksum(block, length)) throw createCorruption(offset);
+        return content.limit(length);
     }
 
     final void close() throws IOException {

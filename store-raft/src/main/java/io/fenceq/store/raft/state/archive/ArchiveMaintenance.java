@@ -24,7 +24,7 @@ public final class ArchiveMaintenance {
     private static final long DELETE_CHUNK_BYTES = 4 << 20;
 
     /** With more runs than this, the merges are falling behind, and run at full speed. */
-    private static final int MAX_PACED_RUN_COUNT = 40;
+    private static final int MAX_PACED_RUN_COUNT = 64;
 
     /** All replicas merge segments at about the same time, and no look-up waits for that. */
     private static final int SEGMENT_PAUSE_FACTOR = 3;
@@ -135,10 +135,11 @@ public final class ArchiveMaintenance {
 
     private void rebuildFilter(IndexRun run, FilterPlan plan) throws IOException {
         var filter = new RunFilter(run.entryCount, plan.getBitsPerEntry(run.entryCount));
-        try {
-            for (IndexRun.Reader reader = run.new Reader(); filter.bitsPerEntry > 0 && reader.readNext(); ) {
+        try (var pages = new ReadAhead(run)) {
+            for (int pageIndex = 0; filter.bitsPerEntry > 0 && pageIndex < run.getPageCount(); pageIndex++) {
                 tasks.checkRunning();
-                filter.addHash(reader.hash);
+                long[] entries = run.readPage(pages, pageIndex);
+                filter.addEntries(entries, entries.length);
             }
             tasks.runOnWriterThread(() -> archive.replaceFilter(run, filter));
         } finally {

@@ -53,7 +53,7 @@ public final class ArchiveView {
 
     /** Returns null if the row is absent or expired. */
     public byte @Nullable [] getValue(byte[] key, long shardTimeMillis) throws IOException {
-        var rows = new ArchiveCursor(findSegments(key), key);
+        var rows = openCursor(findSegments(key), key, Runnable::run);
         boolean isPresent = rows.hasRow()
                 && rows.getRow().compareKey(key, key.length) == 0
                 && !LeaseRules.isExpired(rows.getExpiresAtMillis(), shardTimeMillis);
@@ -64,13 +64,12 @@ public final class ArchiveView {
     public ArchiveCursor openScan(byte[] fromKey, byte[] toKey, Executor seekThreads) throws IOException {
         boolean isOnePrefix =
                 Arrays.mismatch(fromKey, toKey) >= Archive.SCAN_PREFIX_BYTES && Archive.isScanned(fromKey);
-        return new ArchiveCursor(
-                isOnePrefix ? findSegments(fromKey) : segmentsByFirstId.values(), fromKey, seekThreads);
+        return openCursor(isOnePrefix ? findSegments(fromKey) : segmentsByFirstId.values(), fromKey, seekThreads);
     }
 
     /** Returns all rows from {@code fromKey} on. */
     public ArchiveCursor openCursor(byte[] fromKey) throws IOException {
-        return new ArchiveCursor(segmentsByFirstId.values(), fromKey);
+        return openCursor(segmentsByFirstId.values(), fromKey, Runnable::run);
     }
 
     /** Returns null if the segment has expired. */
@@ -87,6 +86,16 @@ public final class ArchiveView {
             if (findSegment(run.segmentIds[slot]) != null) entryCount += run.entryCountsBySlot[slot];
         }
         return entryCount;
+    }
+
+    private static ArchiveCursor openCursor(Collection<Segment> segments, byte[] fromKey, Executor seekThreads)
+            throws IOException {
+        return new ArchiveCursor(
+                segments.stream()
+                        .map(segment -> new SegmentCursor(segment, segment))
+                        .toList(),
+                fromKey,
+                seekThreads);
     }
 
     private Set<Segment> findSegments(byte[] key) throws IOException {

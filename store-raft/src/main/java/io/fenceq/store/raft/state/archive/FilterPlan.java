@@ -33,8 +33,7 @@ final class FilterPlan {
 
     double getBitsPerEntry(long entryCount) {
         double bits = Math.min(
-                (logScale - Math.log((double) entryCount)) / RunFilter.LOG_RATE_PER_BIT,
-                RunFilter.getMaxBitsPerEntry(entryCount));
+                (logScale - Math.log((double) entryCount)) / RunFilter.LOG_RATE_PER_BIT, RunFilter.MAX_BITS_PER_ENTRY);
         return bits < 1 ? 0 : bits;
     }
 

@@ -13,11 +13,14 @@ import java.util.function.LongConsumer;
  */
 final class IndexRun extends ArchiveFile {
     static final String EXTENSION = ".index";
-    static final long SLOT_MASK = 0xffff;
+    static final int SLOT_BITS = 16;
+    static final long SLOT_MASK = (1 << SLOT_BITS) - 1;
     static final int PAGE_BYTES = 4096;
 
     /** A page is the number of its entries, the entries, and the checksum. */
     static final int PAGE_CONTENT_BYTES = PAGE_BYTES - CHECKSUM_BYTES;
+
+    static final int MAX_ENTRIES_PER_PAGE = PAGE_CONTENT_BYTES / Long.BYTES;
 
     final long[] segmentIds;
     final long[] entryCountsBySlot;
@@ -58,8 +61,7 @@ final class IndexRun extends ArchiveFile {
         int pageIndex = Math.max(0, found >= 0 ? found : -found - 2);
         while (pageIndex > 0 && fences[pageIndex] == fence) pageIndex--;
         for (; pageIndex < fences.length && fences[pageIndex] <= fence; pageIndex++) {
-            for (ByteBuffer page = readPage(pageIndex); page.hasRemaining(); ) {
-                long entry = page.getLong();
+            for (long entry : readPage(this, pageIndex)) {
                 if ((entry & ~SLOT_MASK) == hash) consumer.accept(segmentIds[(int) (entry & SLOT_MASK)]);
                 else if (entry > hash) return;
             }
@@ -68,31 +70,19 @@ final class IndexRun extends ArchiveFile {
 
     @Override
     void verifyBlocks() throws IOException {
-        for (int pageIndex = 0; pageIndex < fences.length; pageIndex++) readPage(pageIndex);
+        for (int pageIndex = 0; pageIndex < fences.length; pageIndex++) readPage(this, pageIndex);
     }
 
+    int getPageCount() {
+        return fences.length;
+    }
+
+    /** Returns at least one entry, in the order of the hashes. {@code reader} reads this file. */
     @CanIgnoreReturnValue
-    private ByteBuffer readPage(int pageIndex) throws IOException {
-        ByteBuffer page = readBlock((long) pageIndex * PAGE_BYTES, PAGE_CONTENT_BYTES);
-        return page.limit(Integer.BYTES + page.getInt() * Long.BYTES);
-    }
-
-    /** Reads all entries in the order of their hashes. */
-    final class Reader {
-        long hash;
-        int slot;
-        private ByteBuffer page = ByteBuffer.allocate(0);
-        private int nextPageIndex;
-
-        boolean readNext() throws IOException {
-            if (!page.hasRemaining()) {
-                if (nextPageIndex == fences.length) return false;
-                page = readPage(nextPageIndex++);
-            }
-            long entry = page.getLong();
-            hash = entry & ~SLOT_MASK;
-            slot = (int) (entry & SLOT_MASK);
-            return true;
-        }
+    long[] readPage(BlockReader reader, int pageIndex) throws IOException {
+        ByteBuffer page = reader.readBlock((long) pageIndex * PAGE_BYTES, PAGE_CONTENT_BYTES);
+        long[] entries = new long[page.getInt()];
+        page.asLongBuffer().get(entries);
+        return entries;
     }
 }

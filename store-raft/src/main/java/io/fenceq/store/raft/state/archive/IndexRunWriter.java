@@ -16,35 +16,32 @@ final class IndexRunWriter implements Closeable {
     private final long[] entryCountsBySlot;
     private final long[] lastHashesBySlot;
     private final ByteBuffer page = ByteBuffer.allocate(IndexRun.PAGE_CONTENT_BYTES);
+    private final long[] pageEntries = new long[IndexRun.MAX_ENTRIES_PER_PAGE];
     private final IntStream.Builder fences = IntStream.builder();
     private RunFilter filter;
+    private int pageEntryCount;
 
     /** Takes ownership of {@code filter}, which is empty. */
-    IndexRunWriter(Path path, long[] segmentIds, RunFilter filter, Runnable afterSync) throws IOException {
+    IndexRunWriter(Path path, long[] segmentIds, RunFilter filter, Runnable afterStep) throws IOException {
         checkState(segmentIds.length <= IndexRun.SLOT_MASK, "too many segments: %s", segmentIds.length);
         this.path = path;
         this.segmentIds = segmentIds;
         this.filter = filter;
         entryCountsBySlot = new long[segmentIds.length];
         lastHashesBySlot = new long[segmentIds.length];
-        file = new BlockWriter(path, afterSync);
+        file = new BlockWriter(path, afterStep);
     }
 
     void addEntry(long hash, int slot) throws IOException {
         if (lastHashesBySlot[slot] == hash && entryCountsBySlot[slot] > 0) return;
         lastHashesBySlot[slot] = hash;
         entryCountsBySlot[slot]++;
-        filter.addHash(hash);
-        if (page.position() == 0) {
-            fences.add(IndexRun.getFence(hash));
-            page.position(Integer.BYTES);
-        }
-        page.putLong(hash | slot);
-        if (!page.hasRemaining()) writePage();
+        pageEntries[pageEntryCount++] = hash | slot;
+        if (pageEntryCount == pageEntries.length) writePage();
     }
 
     IndexRun finishRun() throws IOException {
-        if (page.position() > 0) writePage();
+        if (pageEntryCount > 0) writePage();
         int pageCount = Math.toIntExact(file.getOffset() / IndexRun.PAGE_BYTES);
         ByteBuffer footer = ByteBuffer.allocate((1 + pageCount) * Integer.BYTES + 2 * segmentIds.length * Long.BYTES);
         footer.putInt(segmentIds.length);
@@ -65,7 +62,10 @@ final class IndexRunWriter implements Closeable {
     }
 
     private void writePage() throws IOException {
-        file.writeBlock(page.putInt(0, page.position() / Long.BYTES).position(page.capacity()));
-        page.clear();
+        fences.add(IndexRun.getFence(pageEntries[0]));
+        filter.addEntries(pageEntries, pageEntryCount);
+        page.clear().putInt(pageEntryCount).asLongBuffer().put(pageEntries, 0, pageEntryCount);
+        file.writeBlock(page.array(), page.capacity());
+        pageEntryCount = 0;
     }
 }

@@ -9,14 +9,14 @@ import java.util.Set;
 final class MergePolicy {
     static final int SEGMENTS_PER_MERGE = 32;
 
-    /** Bounds the disk space that a merge needs. A segment of half this size is never rewritten. */
+    /** Bounds the disk space that a merge needs. A segment of a quarter of this size is never rewritten. */
     private static final long FULL_SEGMENT_BYTES = 1L << 30;
 
     /** A segment spans at most this part of its rows' lifetime, which bounds the expired rows on disk. */
     private static final int PERIODS_PER_LIFETIME = 16;
 
-    private static final int RUNS_PER_MERGE = 4;
-    private static final int MAX_RUN_SIZE_RATIO = 3;
+    private static final int RUNS_PER_MERGE = 8;
+    private static final int MAX_RUN_SIZE_RATIO = 5;
     private static final double MAX_READS_PER_ABSENT_KEY = 1.08;
     private static final double MIN_LIVE_ENTRY_FRACTION = 0.75;
 
@@ -29,7 +29,7 @@ final class MergePolicy {
     static List<Segment> selectSegments(ArchiveView view, Set<ArchiveFile> busyFiles) {
         Deque<Segment> selected = new ArrayDeque<>();
         for (Segment segment : view.segmentsByFirstId.values()) {
-            if (busyFiles.contains(segment) || segment.sizeBytes >= FULL_SEGMENT_BYTES / 2) {
+            if (busyFiles.contains(segment) || segment.sizeBytes >= FULL_SEGMENT_BYTES / 4) {
                 selected.clear();
                 continue;
             }

@@ -62,7 +62,7 @@ final class Segment extends ArchiveFile {
 
     @Override
     void verifyBlocks() throws IOException {
-        var cursor = new SegmentCursor(this);
+        var cursor = new SegmentCursor(this, this);
         for (boolean hasRow = cursor.seekKey(new byte[0]); hasRow; ) hasRow = cursor.moveToNext();
     }
 

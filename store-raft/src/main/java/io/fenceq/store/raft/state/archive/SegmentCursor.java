@@ -11,8 +11,11 @@ final class SegmentCursor {
     /** The path to the current row, the leaf first. */
     private final RowBlock.Reader[] readers;
 
-    SegmentCursor(Segment segment) {
+    private final BlockReader leafReader;
+
+    SegmentCursor(Segment segment, BlockReader leafReader) {
         this.segment = segment;
+        this.leafReader = leafReader;
         readers = new RowBlock.Reader[segment.height];
         readers[segment.height - 1] = new RowBlock.Reader(segment.root);
     }
@@ -60,6 +63,8 @@ final class SegmentCursor {
     private void readChild(int level) throws IOException {
         RowBlock.Reader parent = readers[level];
         int length = ByteBuffer.wrap(parent.bytes).getInt(parent.valueOffset);
-        readers[level - 1] = new RowBlock.Reader(segment.readBlock(parent.number, length));
+        // An inner block follows its children in the file, so reading it would disturb a read-ahead.
+        BlockReader reader = level == 1 ? leafReader : segment;
+        readers[level - 1] = new RowBlock.Reader(reader.readBlock(parent.number, length));
     }
 }

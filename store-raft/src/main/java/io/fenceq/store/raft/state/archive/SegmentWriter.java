@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Builds a {@link Segment} from at least one row, in key order. It keeps one block per level of the tree in memory. */
+@SuppressWarnings("ByteBufferBackingArray")
 final class SegmentWriter implements Closeable {
     private static final int FIXED_FOOTER_BYTES = 48;
 
@@ -25,10 +26,10 @@ final class SegmentWriter implements Closeable {
     private int shard = -1;
     private long maxExpiryMillis;
 
-    SegmentWriter(Path path, Segment.Origin origin, Runnable afterSync) throws IOException {
+    SegmentWriter(Path path, Segment.Origin origin, Runnable afterStep) throws IOException {
         this.path = path;
         this.origin = origin;
-        file = new BlockWriter(path, afterSync);
+        file = new BlockWriter(path, afterStep);
     }
 
     void addRow(byte[] key, int keyLength, long expiresAtMillis, byte[] value, int valueOffset, int valueLength)
@@ -56,7 +57,7 @@ final class SegmentWriter implements Closeable {
                 .putInt(maxExpiryByShard.size());
         maxExpiryByShard.forEach(
                 (index, expiryMillis) -> footer.putShort(index.shortValue()).putLong(expiryMillis));
-        file.writeBlock(root);
+        file.writeBlock(root.array(), root.position());
         file.finishFile(footer);
         return new Segment(path);
     }
@@ -76,7 +77,7 @@ final class SegmentWriter implements Closeable {
         RowBlock.Builder block = levels.get(level);
         long offset = file.getOffset();
         byte[] length = Ints.toByteArray(block.output.position());
-        file.writeBlock(block.output);
+        file.writeBlock(block.output.array(), block.output.position());
         prepareBlock(level + 1).addEntry(block.lastKey, block.lastKeyLength, offset, length, 0, length.length);
         block.clear();
     }

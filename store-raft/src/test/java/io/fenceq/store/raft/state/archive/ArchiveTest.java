@@ -277,7 +277,7 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
     }
 
     private void writeMutations(Mutations mutations) throws IOException {
-        try (var batch = new ArchiveBatch(archive)) {
+        try (var batch = new ArchiveBatch(archive, mutations.getByteCount())) {
             for (MutationReader put = mutations.createReader(); put.readNext(); )
                 batch.addRow(SHARD, shardTimeMillis, mutations.getEncoded(), put);
             batch.commitRows();

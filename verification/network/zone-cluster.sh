@@ -1,6 +1,6 @@
 # Functions for a cluster across three zones: hosts 0 to 2 of bin/delay-network are machines 1 to 3, each with a store node
 # and a broker on default settings, and host 3 runs the clients. The nodes of machine 1 are 1-store, 1-broker0, 1-broker1...
-# Sourced by bin/zone-benchmark and bin/failover-benchmark, which describe its environment variables.
+# Sourced by bin/zone-benchmark and bin/failover-benchmark, which describe its environment variables, and by bin/region-benchmark.
 # shellcheck shell=bash
 
 network_tool=$(dirname "$0")/delay-network
@@ -19,6 +19,14 @@ list_broker_addresses() {
 
 run_client() { "$network_tool" run "$network" 3 ${GENERATOR_CPUS:+taskset -c "$GENERATOR_CPUS"} "$@"; }
 
+# Starts the node $1 on the host $2, with the further arguments as its command.
+start_process() {
+  "$network_tool" run "$network" "$2" ${SERVER_CPUS:+taskset -c "$SERVER_CPUS"} "$fenceq" "${@:3}" \
+    --allow-insecure-network-access >>"$data_directory/$1.log" 2>&1 &
+  pid_by_node[$1]=$!
+  disown
+}
+
 start_node() {
   local machine=${1%-*} arguments
   if [[ $1 == *-store ]]; then
@@ -32,10 +40,7 @@ start_node() {
     arguments=(broker --name "$name" --store "10.89.0.1:7500,10.89.0.2:7500,10.89.0.3:7500"
       --listen "10.89.0.$machine:$port" --peer-listen "10.89.0.$machine:$((port + 1))" ${BROKER_OPTIONS:-})
   fi
-  "$network_tool" run "$network" $((machine - 1)) ${SERVER_CPUS:+taskset -c "$SERVER_CPUS"} "$fenceq" "${arguments[@]}" \
-    --allow-insecure-network-access >>"$data_directory/$1.log" 2>&1 &
-  pid_by_node[$1]=$!
-  disown
+  start_process "$1" $((machine - 1)) "${arguments[@]}"
 }
 
 remove_cluster() {
@@ -48,21 +53,38 @@ remove_cluster() {
   rm -rf "$data_directory"
 }
 
-# Starts a cluster with a round trip of $1 milliseconds, which is removed when the script exits.
-start_cluster() {
-  local machine index address
+# Creates four hosts with a round trip of $1 milliseconds. They and their nodes are removed when the script exits.
+create_network() {
   "$fenceq" --version >/dev/null
   "$network_tool" up "$network" 4 $((1000 * $1))
   data_directory=$(mktemp -d)
   trap remove_cluster EXIT
+}
+
+# Initializes the store, and waits until the brokers at the arguments' addresses are ready.
+initialize_cluster() {
+  local address
+  run_client "$fenceq" store init --address 10.89.0.1:7500 >/dev/null
+  for address; do
+    run_client curl -sS --fail --retry 60 --retry-delay 1 --retry-connrefused "http://$address/readyz" >/dev/null 2>&1
+  done
+}
+
+# Returns at the start of the second $1 of the report's timeline, which begins at the Unix time start_time.
+wait_until_second() {
+  while ((${EPOCHREALTIME%[.,]*} < ${start_time:?} + $1)); do sleep 0.02; done
+}
+
+# Starts a cluster with a round trip of $1 milliseconds.
+start_cluster() {
+  local machine index addresses
+  create_network "$1"
   for machine in 1 2 3; do
     start_node $machine-store
     for ((index = 0; index < brokers_per_machine; index++)); do start_node $machine-broker$index; done
   done
-  run_client "$fenceq" store init --address 10.89.0.1:7500 >/dev/null
-  for address in $(list_broker_addresses); do
-    run_client curl -sS --fail --retry 60 --retry-delay 1 --retry-connrefused "http://$address/readyz" >/dev/null 2>&1
-  done
+  mapfile -t addresses < <(list_broker_addresses)
+  initialize_cluster "${addresses[@]}"
 }
 
 run_generator() { run_client "$fenceq" bench --address "$(list_broker_addresses | paste -sd ,)" "$@"; }

@@ -1,5 +1,6 @@
 package io.fenceq.store;
 
+import java.util.OptionalInt;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -50,6 +51,14 @@ public interface Store extends AutoCloseable {
      */
     default List<Integer> listNearGroups(String zone) {
         return List.of();
+    }
+
+    /**
+     * Returns a higher value for a zone that is earlier among the store's leader zones, 0 for any other, and nothing while that
+     * is unknown. An empty zone stands for that of a node on this host.
+     */
+    default OptionalInt findZonePriority(String zone) {
+        return OptionalInt.empty();
     }
 
     /** Returns why a node on this host has given up its leadership as slow, or an empty string. */

@@ -1,5 +1,6 @@
 package io.fenceq.broker.runtime;
 
+import java.util.OptionalInt;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
@@ -55,6 +56,11 @@ final class CoreStore implements Store {
     @Override
     public List<Integer> listNearGroups(String zone) {
         return store.listNearGroups(zone);
+    }
+
+    @Override
+    public OptionalInt findZonePriority(String zone) {
+        return store.findZonePriority(zone);
     }
 
     @Override

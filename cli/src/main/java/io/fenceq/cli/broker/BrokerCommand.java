@@ -96,7 +96,7 @@ public final class BrokerCommand implements Callable<Integer> {
             names = "--zone",
             paramLabel = "NAME",
             description =
-                    "Own the shards that store nodes with this --zone lead. A store node on the same host needs no zone.")
+                    "This broker's zone or region. It owns the shards that store nodes with this --zone, or on its host, lead.")
     @Nullable
     String zone;
 

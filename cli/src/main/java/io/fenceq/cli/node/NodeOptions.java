@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 public final class NodeOptions {
     @Option(
             names = "--keep-when-slow",
-            description = "Never count this node as slow, for example because it is in a distant region.")
+            description = "Never count this node as slow, for example because its disk is slower on purpose.")
     public boolean isKeptWhenSlow;
 
     @Mixin

@@ -1,5 +1,7 @@
 package io.fenceq.cli.store;
 
+import picocli.CommandLine.Help.Visibility;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -81,6 +83,15 @@ public final class StoreCommand implements Callable<Integer> {
             description = "This node's failure domain. No zone may hold a majority of a replica set.")
     @Nullable
     String zone;
+
+    @Option(
+            names = "--leader-zones",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "ZONE",
+            showDefaultValue = Visibility.NEVER,
+            description = "The zones that have the leaders and the shards while they can, in order of preference.")
+    List<String> leaderZones = new ArrayList<>();
 
     @Option(
             names = "--listen",
@@ -176,6 +187,7 @@ public final class StoreCommand implements Callable<Integer> {
                 "store requires --name, --data-dir and --nodes");
         StoreNodeOptions.Builder options = StoreNodeOptions.newBuilder(dataDirectory, name, addressByNodeName)
                 .setZone(Strings.nullToEmpty(zone))
+                .setLeaderZones(leaderZones)
                 .setKeptWhenSlow(node.isKeptWhenSlow)
                 .setSingleReplica(isSingleReplica)
                 .setShardCount(shardCount)

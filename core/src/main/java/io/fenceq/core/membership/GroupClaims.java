@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class GroupClaims {
     private GroupClaims() {}
 
-    /** {@code peers} are all members, sorted by name, and include {@code self}. */
+    /** {@code peers} are the members of one zone priority, sorted by name, and include {@code self}. */
     static int selectGroup(Peer self, List<Peer> peers, int groupCount) {
         int[] claimCounts = new int[groupCount];
         long[] lastClaimants = new long[groupCount];

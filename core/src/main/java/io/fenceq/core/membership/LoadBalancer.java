@@ -137,7 +137,7 @@ final class LoadBalancer {
         int resolution = context.options.loadResolution();
         if (load < (long) MIN_TRANSFERRING_LOAD * resolution) return List.of();
         boolean isSaturated = owners.getUtilization() >= SATURATED_UTILIZATION;
-        List<Peer> ranking = membership.getPlacement().candidates.stream()
+        List<Peer> ranking = PreferredZones.selectPeers(membership.getPlacement().candidates).stream()
                 .filter(peer -> isSaturated || hasSameClaim(peer))
                 .sorted(Comparator.comparingInt(peer -> -peer.state().getLoad()))
                 .toList();

@@ -256,6 +256,8 @@ public final class Membership {
             freshUntilNanos = Math.max(freshUntilNanos, sentNanos + maxAgeNanos);
             adoptView(currentView);
             checkReplacement();
+            store.findZonePriority(zone)
+                    .ifPresent(priority -> publishState(state.toBuilder().setZonePriority(priority).build()));
             updateClaim();
             updateSlowReason();
             publishSnapshot();
@@ -314,6 +316,7 @@ public final class Membership {
         if (!nearGroups.isEmpty()) newState.clearNearGroups().addAllNearGroups(nearGroups);
         var newSelf = new Peer(self, newState.build());
         List<Peer> peers = placement.peers.stream()
+                .filter(peer -> peer.getZonePriority() == state.getZonePriority())
                 .map(peer -> peer.getIncarnation() == self.incarnation() ? newSelf : peer)
                 .toList();
         publishState(newState.setClaimedGroup(GroupClaims.selectGroup(newSelf, peers, context.layout.groupCount()))

@@ -41,6 +41,10 @@ record Peer(Member member, PlacementState state) {
         return state.hasClaimedGroup() ? state.getClaimedGroup() : -1;
     }
 
+    int getZonePriority() {
+        return state.getZonePriority();
+    }
+
     long getIncarnation() {
         return member.incarnation();
     }

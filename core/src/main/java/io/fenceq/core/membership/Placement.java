@@ -178,7 +178,8 @@ public final class Placement {
         });
     }
 
-    private Peer[] assignShards(List<Peer> peers, Map<List<Candidate>, int[]> knownOwnerIndexes) {
+    private Peer[] assignShards(List<Peer> eligiblePeers, Map<List<Candidate>, int[]> knownOwnerIndexes) {
+        List<Peer> peers = PreferredZones.selectPeers(eligiblePeers);
         List<Candidate> hashInputs = peers.stream().map(Candidate::of).toList();
         int[] ownerIndexes = ownerIndexesByCandidates.computeIfAbsent(hashInputs, key -> {
             int[] known = knownOwnerIndexes.get(key);

@@ -144,6 +144,36 @@ class PlacementTest {
     }
 
     @Test
+    void keepsShardsInTheFirstZoneWhileItHasHalfAsManyBrokersAsTheNext() {
+        List<Member> members = createMembersWithZonePriorities(2, 2, 1, 1, 1, 0);
+        assertEquals(Set.of("broker-0", "broker-1"), listOwnerNames(members));
+        assertEquals(Set.of("broker-1"), listOwnerNames(members.subList(1, 4)));
+        assertEquals(Set.of("broker-1", "broker-2", "broker-3", "broker-4"), listOwnerNames(members.subList(1, 6)));
+        assertEquals(Set.of("broker-2", "broker-3", "broker-4"), listOwnerNames(members.subList(2, 6)));
+    }
+
+    @Test
+    void returnsShardsToTheFirstZoneInSteps() {
+        List<Member> members = createMembersWithZonePriorities(2, 1);
+        setState(members, 0, PlacementState.newBuilder().setZonePriority(2).setWithheldStepCount(12));
+        assertEquals(16, HashMultiset.create(Arrays.asList(assignShards(members, 64))).count(members.get(0)));
+    }
+
+    @Test
+    void movesShardsToTheNextZoneWhileTheFirstIsSlow() {
+        List<Member> members = createMembersWithZonePriorities(2, 1, 0);
+        setState(members, 0, PlacementState.newBuilder().setZonePriority(2).setSlowReason("slow_disk"));
+        assertEquals(Set.of("broker-1"), listOwnerNames(members));
+    }
+
+    private static List<Member> createMembersWithZonePriorities(int... priorities) {
+        List<Member> members = new ArrayList<>(createMembers(priorities.length, -1));
+        for (int index = 0; index < priorities.length; index++)
+            setState(members, index, PlacementState.newBuilder().setZonePriority(priorities[index]));
+        return members;
+    }
+
+    @Test
     void ignoresAMalformedState() {
         assertEquals(Set.of("a"), listOwnerNames(List.of(new Member("a", 1, "", "", false, "?"))));
     }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -175,13 +176,14 @@ public final class StoreNode implements AutoCloseable {
                 path.resolve(RAFT_DIRECTORY),
                 options.nodeName(),
                 options.zone(),
+                options.leaderZones(),
                 options.addressByNodeName(),
                 groupCount,
                 "shardCount=" + options.shardCount()
                         + (options.replicaSet().count() == 1 ? "" : ", replicaSet=" + options.replicaSet()),
                 security,
                 options.isSingleReplica());
-        HealthMonitor health = addResource(new HealthMonitor(options.nodeName(), Integer.MAX_VALUE, security));
+        HealthMonitor health = addResource(new HealthMonitor(options.nodeName(), options.zone(), Integer.MAX_VALUE, security));
         ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
                 consensusOptions, states, eventLoops, this::handleConsensusError, new TimedDisk(logDisk, nanos -> {
                     health.recordSync(nanos);
@@ -323,12 +325,17 @@ public final class StoreNode implements AutoCloseable {
 
         @Override
         public List<Integer> getPreferredGroups() {
-            return PreferredLeaders.listGroups(options.nodeName(), states.size(), getReplicaNames(0));
+            return consensus.listPreferredGroups();
         }
 
         @Override
         public String getZone() {
             return options.zone();
+        }
+
+        @Override
+        public LeaderZones getLeaderZones() {
+            return options.leaderZones();
         }
 
         @Override

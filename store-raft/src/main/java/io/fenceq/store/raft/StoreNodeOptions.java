@@ -1,5 +1,7 @@
 package io.fenceq.store.raft;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
+import java.util.List;
 import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.StorageResources;
@@ -29,6 +31,7 @@ public record StoreNodeOptions(
         Path dataDirectory,
         String nodeName,
         String zone,
+        LeaderZones leaderZones,
         Map<String, String> addressByNodeName,
         String listenAddress,
         int shardCount,
@@ -57,6 +60,8 @@ public record StoreNodeOptions(
         if (Set.copyOf(addressByNodeName.values()).size() != addressByNodeName.size()) {
             throw new IllegalArgumentException("store nodes must have distinct addresses: " + addressByNodeName);
         }
+        if (zone.isEmpty() && !leaderZones.names().isEmpty())
+            throw new IllegalArgumentException("the leader zones " + leaderZones.names() + " require this node's --zone");
         requireRange("shardCount", shardCount, ReplicaSet.IDENTITY_SHARD);
         if (groupCount != AUTOMATIC_GROUP_COUNT) requireRange("groupCount", groupCount, MAX_GROUP_COUNT);
         if (diskQuotaBytes < 0)
@@ -80,6 +85,7 @@ public record StoreNodeOptions(
         private final String nodeName;
         private final Map<String, String> addressByNodeName;
         private String zone = "";
+        private LeaderZones leaderZones = LeaderZones.NONE;
         private String listenAddress;
         private int shardCount = DEFAULT_SHARD_COUNT;
         private int groupCount = AUTOMATIC_GROUP_COUNT;
@@ -100,6 +106,11 @@ public record StoreNodeOptions(
 
         public Builder setZone(String zone) {
             this.zone = zone;
+            return this;
+        }
+
+        public Builder setLeaderZones(List<String> zones) {
+            leaderZones = new LeaderZones(zones);
             return this;
         }
 
@@ -159,6 +170,7 @@ public record StoreNodeOptions(
                     dataDirectory,
                     nodeName,
                     zone,
+                    leaderZones,
                     addressByNodeName,
                     listenAddress,
                     shardCount,

@@ -70,10 +70,10 @@ public final class HealthMonitor implements AutoCloseable {
     private volatile String drainedName = "";
 
     /** Answers probes, but sends none and is never drained until {@link #startProbing}. */
-    public HealthMonitor(String name, int maxLinkCount, TransportSecurity security) {
+    public HealthMonitor(String name, String zone, int maxLinkCount, TransportSecurity security) {
         this.name = name;
         this.security = security;
-        detector = new SlownessDetector(name, maxLinkCount, probes, new SplittableRandom());
+        detector = new SlownessDetector(name, zone, maxLinkCount, probes, new SplittableRandom());
         cpuWaitMeter = new CpuWaitMeter(detector);
         cpuUseMeter = new CpuUseMeter(detector);
     }

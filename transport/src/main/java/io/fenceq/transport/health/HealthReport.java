@@ -1,5 +1,6 @@
 package io.fenceq.transport.health;
 
+import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.EnumMap;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param isSlow whether a signal of the sender is above its limit
  * @param isSaturated whether the sender is busy and has no capacity for further work
  * @param usedCores the sender's recent CPU time per unit of time
+ * @param zone empty if the sender has none
  * @param valuesBySignal what the receiver compares itself with; a signal without recent samples is absent
  */
 public record HealthReport(
@@ -19,10 +21,12 @@ public record HealthReport(
         boolean isDrained,
         boolean isSaturated,
         double usedCores,
+        String zone,
         Map<Signal, Double> valuesBySignal) {
     public ByteBuf encode(ByteBuf output) {
         output.writeLong(tickCount).writeBoolean(isSlow).writeBoolean(isDrained);
         output.writeBoolean(isSaturated).writeDouble(usedCores);
+        Frames.writeString(output, zone);
         for (Signal signal : Signal.values()) output.writeDouble(valuesBySignal.getOrDefault(signal, Double.NaN));
         return output;
     }
@@ -35,6 +39,7 @@ public record HealthReport(
                 input.readBoolean(),
                 input.readBoolean(),
                 input.readDouble(),
+                Frames.readString(input),
                 values);
         for (Signal signal : Signal.values()) {
             double value = input.readDouble();

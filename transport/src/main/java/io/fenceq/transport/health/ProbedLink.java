@@ -78,10 +78,15 @@ final class ProbedLink {
         return isProbeInFlight && tick - sentTick > TIMEOUT_TICKS;
     }
 
-    void recordReply(HealthReport reply, long tick, long nowNanos) {
+    /** Returns the time since the last probe was sent. */
+    double getElapsedMillis(long nowNanos) {
+        return (double) (nowNanos - sentNanos) / 1e6;
+    }
+
+    /** {@code millis} is the round trip, without the distance to another zone. */
+    void recordReply(HealthReport reply, long tick, double millis) {
         // The first probe has waited for the connection.
         if (report != null) {
-            double millis = (double) (nowNanos - sentNanos) / 1e6;
             roundTripMillis.addSample(millis);
             minRoundTripMillis.addSample(millis);
             // Only the time in which both processes ran counts, so a pause of either is not taken for a loss.

@@ -8,7 +8,7 @@ public enum Signal {
     CPU_STARVATION(10, 3, "ms of waiting for a CPU"),
     /** The median duration of an fsync. */
     SLOW_DISK(25, 3, "ms per fsync"),
-    /** The median round trip to the nearest peer. */
+    /** The median round trip to the nearest peer. To another zone, only its increase counts. */
     NETWORK_DELAY(12, 2, "ms per round trip"),
     /** The probes of a typical link that waited for a retransmission. */
     PACKET_LOSS(2.5, 4, "lost probes per link in 4 s");

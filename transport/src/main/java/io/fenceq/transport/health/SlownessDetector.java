@@ -1,5 +1,6 @@
 package io.fenceq.transport.health;
 
+import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.math.Quantiles;
@@ -76,10 +77,14 @@ public final class SlownessDetector {
     }
 
     private final String name;
+    private final String zone;
     private final int maxLinkCount;
     private final Prober prober;
     private final RandomGenerator random;
     private final Map<String, ProbedLink> linksByPeerName = new TreeMap<>();
+    /** The shortest round trip so far to each peer in another zone. It outlasts a link, which a fault can end. */
+    private final Map<String, Double> distanceMillisByPeerName = new HashMap<>();
+
     private final SignalWindow cpuWaitMillis = new SignalWindow(Stats::meanOf);
     private final SignalWindow syncMillis = new SignalWindow(Quantiles.median()::compute);
     private final SignalWindow usedCores = new SignalWindow(Stats::meanOf);
@@ -97,8 +102,9 @@ public final class SlownessDetector {
     private long periodStartNanos;
 
     /** With at most {@code maxLinkCount} peers, each process sees all others, and only one of them drains at a time. */
-    public SlownessDetector(String name, int maxLinkCount, Prober prober, RandomGenerator random) {
+    public SlownessDetector(String name, String zone, int maxLinkCount, Prober prober, RandomGenerator random) {
         this.name = name;
+        this.zone = zone;
         this.maxLinkCount = maxLinkCount;
         this.prober = prober;
         this.random = random;
@@ -106,6 +112,7 @@ public final class SlownessDetector {
 
     public void setPeerNames(Collection<String> names) {
         peerNames = names.stream().filter(other -> !other.equals(name)).sorted().toList();
+        distanceMillisByPeerName.keySet().retainAll(names);
         for (String linkedName : List.copyOf(linksByPeerName.keySet())) {
             if (!names.contains(linkedName)) removeLink(linkedName);
         }
@@ -130,7 +137,7 @@ public final class SlownessDetector {
     }
 
     public HealthReport createReport() {
-        return new HealthReport(tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, reportedValues);
+        return new HealthReport(tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, zone, reportedValues);
     }
 
     public void recordCpuWait(long nanos) {
@@ -149,7 +156,11 @@ public final class SlownessDetector {
 
     public void recordReply(String peerName, HealthReport report, long nowNanos) {
         ProbedLink link = linksByPeerName.get(peerName);
-        if (link != null) link.recordReply(report, tickCount, nowNanos);
+        if (link == null) return;
+        double millis = link.getElapsedMillis(nowNanos);
+        if (!zone.isEmpty() && !report.zone().isEmpty() && !zone.equals(report.zone()))
+            millis -= distanceMillisByPeerName.merge(peerName, millis, Math::min);
+        link.recordReply(report, tickCount, millis);
     }
 
     /** Forgets the peer's measurements. The next period may select it again. */

@@ -1,5 +1,6 @@
 package io.fenceq.transport.health;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,11 +26,16 @@ final class ModelledCluster {
     private double nowMillis;
     private long eventCount;
 
+    /** The machines do not know their zones. */
     ModelledCluster(int machineCount, long seed) {
+        this(Collections.nCopies(machineCount, ""), seed);
+    }
+
+    ModelledCluster(List<String> zoneNames, long seed) {
         random = new SplittableRandom(seed);
         List<String> names =
-                IntStream.range(0, machineCount).mapToObj(Integer::toString).toList();
-        machines = names.stream().map(name -> new Machine(name, names)).toList();
+                IntStream.range(0, zoneNames.size()).mapToObj(Integer::toString).toList();
+        machines = names.stream().map(name -> new Machine(name, zoneNames.get(Integer.parseInt(name)), names)).toList();
     }
 
     void runSeconds(double seconds) {
@@ -77,8 +83,9 @@ final class ModelledCluster {
         private double pauseEndMillis;
         int drainCount;
 
-        private Machine(String name, List<String> names) {
-            detector = new SlownessDetector(name, SlownessDetector.BROKER_LINK_COUNT, this, random.split());
+        private Machine(String name, String zoneName, List<String> names) {
+            zone = zoneName.hashCode();
+            detector = new SlownessDetector(name, zoneName, SlownessDetector.BROKER_LINK_COUNT, this, random.split());
             detector.setPeerNames(names);
             schedule(random.nextDouble(500), this::scheduleTick);
         }

@@ -107,6 +107,32 @@ class SlownessDetectorTest {
     }
 
     @Test
+    void keepsTheOnlyMachineOfADistantZoneUntilItsDelayRises() {
+        for (int seed = 0; seed < 5; seed++) {
+            var cluster = new ModelledCluster(List.of("a", "a", "b", "b", "c"), seed);
+            cluster.crossZoneRoundTripMillis = 30;
+            Machine distant = cluster.machines.get(4);
+            distant.delayMillis = 50;
+            cluster.runSeconds(60);
+            assertEquals(0, cluster.countDrains());
+
+            distant.delayMillis += 20;
+            cluster.runSeconds(5);
+            assertEquals(List.of("", "", "", "", "network_delay"), cluster.listDrainReasons());
+        }
+    }
+
+    @Test
+    void keepsAMachineWhoseOnlyNearPeerHasFailed() {
+        var cluster = new ModelledCluster(List.of("a", "a", "b", "b", "b"), 1);
+        cluster.crossZoneRoundTripMillis = 30;
+        cluster.runSeconds(10);
+        cluster.machines.get(1).pause(60_000);
+        cluster.runSeconds(30);
+        assertEquals(0, cluster.countDrains());
+    }
+
+    @Test
     void keepsMachineWithColdStartAndPauses() {
         runSeeds(3, cluster -> {
             Machine machine = cluster.machines.get(0);
@@ -343,7 +369,7 @@ class SlownessDetectorTest {
     @Test
     void encodesReportWithAbsentSignals() {
         var report =
-                new HealthReport(7, true, false, true, 2.5, Map.of(Signal.SLOW_DISK, 1.5, Signal.PACKET_LOSS, 0.0));
+                new HealthReport(7, true, false, true, 2.5, "zone", Map.of(Signal.SLOW_DISK, 1.5, Signal.PACKET_LOSS, 0.0));
 
         assertEquals(report, HealthReport.decode(report.encode(Unpooled.buffer())));
     }

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.client;
 
+import java.util.OptionalInt;
+import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.transport.Endpoint;
@@ -126,6 +128,17 @@ final class LeaderRouter {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** All brokers use the list of one leader, so they agree while the nodes' options are being changed. */
+    OptionalInt findZonePriority(String zone) {
+        String knownZone = !zone.isEmpty() ? zone : nodeByEndpoint.values().stream()
+                .filter(NodeConnection::isLocal)
+                .map(NodeConnection::getZone)
+                .max(String::compareTo)
+                .orElse("");
+        NodeConnection leader = getLeader(Messages.MEMBERSHIP_GROUP);
+        return leader == null || knownZone.isEmpty() ? OptionalInt.empty() : leader.findZonePriority(knownZone);
     }
 
     /** If the host has a further node of this replica set, the leadership need not have left it. */

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import java.util.OptionalInt;
 import io.fenceq.store.ClockSample;
 import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
@@ -110,6 +111,15 @@ final class NodeConnection implements ConnectionListener {
 
     boolean isInZone(String zone) {
         return state != null && !zone.isEmpty() && zone.equals(state.zone());
+    }
+
+    /** Returns an empty string if the node has none, or is disconnected. */
+    String getZone() {
+        return state == null ? "" : state.zone();
+    }
+
+    OptionalInt findZonePriority(String zone) {
+        return state == null ? OptionalInt.empty() : OptionalInt.of(state.leaderZones().getPriority(zone));
     }
 
     List<Integer> getPreferredGroups() {

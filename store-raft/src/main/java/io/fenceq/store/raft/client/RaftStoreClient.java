@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -180,6 +181,11 @@ public final class RaftStoreClient implements Store {
     @Override
     public List<Integer> listNearGroups(String zone) {
         return router.listNearGroups(zone);
+    }
+
+    @Override
+    public OptionalInt findZonePriority(String zone) {
+        return router.findZonePriority(zone);
     }
 
     @Override

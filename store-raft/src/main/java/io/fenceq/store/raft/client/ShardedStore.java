@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import java.util.OptionalInt;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.LeaseRecord;
@@ -115,6 +116,11 @@ final class ShardedStore implements Store {
                 .flatMap(index ->
                         sets.get(index).listNearGroups(zone).stream().map(group -> index * groupsPerSet + group))
                 .toList();
+    }
+
+    @Override
+    public OptionalInt findZonePriority(String zone) {
+        return sets.get(0).findZonePriority(zone);
     }
 
     @Override

@@ -19,6 +19,7 @@ public record ConsensusOptions(
         Path directory,
         String nodeName,
         String zone,
+        LeaderZones leaderZones,
         Map<String, String> peers,
         int groupCount,
         String clusterSettings,
@@ -32,7 +33,7 @@ public record ConsensusOptions(
             int groupCount,
             String clusterSettings,
             TransportSecurity security) {
-        this(directory, nodeName, zone, peers, groupCount, clusterSettings, security, /* isSingleReplica= */ false);
+        this(directory, nodeName, zone, LeaderZones.NONE, peers, groupCount, clusterSettings, security, /* isSingleReplica= */ false);
     }
 
     public ConsensusOptions {

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
@@ -10,7 +11,7 @@ import java.util.List;
  *
  * @param leaderTermByGroup for each group, the term in which the node leads it, or {@link #NOT_LEADER}
  * @param replicas every replica that this node knows of
- * @param preferredGroups the groups that the node leads whenever it is healthy
+ * @param preferredGroups the groups that the node leads whenever it is healthy and no earlier leader zone is
  * @param zone empty if the node has none
  * @param slowReason why the node gives up its leadership as slow, or empty
  */
@@ -20,6 +21,7 @@ public record NodeState(
         List<Endpoint> replicas,
         List<Integer> preferredGroups,
         String zone,
+        LeaderZones leaderZones,
         String slowReason) {
     public static final long NOT_LEADER = 0;
 
@@ -27,6 +29,7 @@ public record NodeState(
         Lists.writeList(output, leaderTermByGroup, output::writeLong).writeBoolean(isSpaceLow);
         Lists.writeEndpoints(output, replicas);
         Frames.writeString(Lists.writeList(output, preferredGroups, output::writeInt), zone);
+        Lists.writeList(output, leaderZones.names(), name -> Frames.writeString(output, name));
         return Frames.writeString(output, slowReason);
     }
 
@@ -37,6 +40,7 @@ public record NodeState(
                 Lists.readEndpoints(input),
                 Lists.readList(input, input::readInt),
                 Frames.readString(input),
+                new LeaderZones(Lists.readList(input, () -> Frames.readString(input))),
                 Frames.readString(input));
     }
 }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.server;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -116,6 +117,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
                 List.of(new Endpoint(NODE_NAME, getAddress())),
                 List.of(),
                 "",
+                LeaderZones.NONE,
                 "");
         connection.send(nodeState.encode(Messages.startFrame(Messages.NODE_STATE, Messages.NO_REQUEST_ID)));
     }

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.server;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
@@ -39,10 +40,12 @@ public interface StoreHost {
     /** Returns the names, sorted, or none while this replica is suspect and has no survey. */
     List<String> getReplicaNames(int group);
 
-    /** Returns the groups whose preferred leader is this node. */
+    /** Returns the groups that this node leads whenever it is healthy and no earlier leader zone is. */
     List<Integer> getPreferredGroups();
 
     String getZone();
+
+    LeaderZones getLeaderZones();
 
     /** Returns why this node gives up its leadership as slow, or an empty string. */
     String getSlowReason();

@@ -104,6 +104,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                 host.getReplicas(),
                 host.getPreferredGroups(),
                 host.getZone(),
+                host.getLeaderZones(),
                 host.getSlowReason());
     }
 

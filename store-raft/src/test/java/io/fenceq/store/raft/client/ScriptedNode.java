@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.StoreLayout;
@@ -192,6 +193,11 @@ final class ScriptedNode implements StoreHost, ReplicatedLog<List<WriteResult>>,
     @Override
     public List<Integer> getPreferredGroups() {
         return List.of();
+    }
+
+    @Override
+    public LeaderZones getLeaderZones() {
+        return LeaderZones.NONE;
     }
 
     @Override

@@ -178,6 +178,14 @@ public final class ConsensusHost<R> implements AutoCloseable {
         slowNodeSource = source;
     }
 
+    /** Returns the groups that this node leads whenever it is healthy and no earlier leader zone is. */
+    public List<Integer> listPreferredGroups() {
+        return IntStream.range(0, groups.size())
+                .filter(group -> groups.get(group).isPreferredInZone())
+                .boxed()
+                .toList();
+    }
+
     public boolean leadsAnyGroup() {
         return groups.stream().anyMatch(RaftGroup::isLeader);
     }

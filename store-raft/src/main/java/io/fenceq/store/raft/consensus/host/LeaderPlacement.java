@@ -1,9 +1,12 @@
 package io.fenceq.store.raft.consensus.host;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
+import java.util.ArrayList;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.NodeNames;
-import io.fenceq.store.raft.consensus.PreferredLeaders;
 import io.fenceq.store.raft.consensus.common.Positions;
 import io.fenceq.store.raft.consensus.common.Ticks;
 import io.fenceq.store.raft.consensus.election.Leadership;
@@ -30,6 +33,8 @@ final class LeaderPlacement {
     /** A group that has just started waits less, so that its leader is in place before the load arrives. */
     private static final int UPTIME_TICKS_PER_STABLE_TICK = 4;
 
+    private static final int MAX_ROUND_TRIP_TICKS = 500 / Ticks.TICK_MILLIS;
+
     private final GroupContext context;
     private final NodeImpl node;
     private final GroupStorage storage;
@@ -37,12 +42,14 @@ final class LeaderPlacement {
     private final PeerNetwork network;
     private final Leadership leadership;
 
-    private Position progressAtLastTick = Positions.ZERO;
+    /** This replica's durable progress at the last ticks, newest first. */
+    private final List<Position> recentProgress = new ArrayList<>(Collections.nCopies(MAX_ROUND_TRIP_TICKS + 1, Positions.ZERO));
+
+    private final Map<String, Long> stableTicksByCandidate = new HashMap<>();
     private Position followerProgressToReach = Positions.ZERO;
     private long tickCount;
     private long nextYieldTick;
     private int diskLagTicks;
-    private int preferredLeaderStableTicks;
 
     LeaderPlacement(
             GroupContext context, RaftNode raftNode, StatusPoller poller, PeerNetwork network, Leadership leadership) {
@@ -54,31 +61,35 @@ final class LeaderPlacement {
         this.leadership = leadership;
     }
 
-    /** {@code slowNodeName} is empty if no replica is slow. */
-    void onTick(String slowNodeName) {
+    /** {@code priority} is this replica's, and {@code slowNodeName} is empty if no replica is slow. */
+    void onTick(int priority, String slowNodeName) {
         tickCount++;
         List<String> members = storage.createStatus().getMembersList();
 
-        spreadLeaders(members, slowNodeName);
+        yieldToHigherPriority(members, priority, slowNodeName);
         if (slowNodeName.equals(context.getNodeName())) yieldAsSlowNode();
         yieldIfDiskIsStalled();
-        progressAtLastTick = storage.getDurableProgress();
+        Collections.rotate(recentProgress, 1);
+        recentProgress.set(0, storage.getDurableProgress());
     }
 
-    private void spreadLeaders(List<String> members, String slowNodeName) {
-        String preferredLeader =
-                PreferredLeaders.findLeader(context.group(), context.options().groupCount(), members);
-        if (preferredLeader == null
-                || preferredLeader.equals(slowNodeName)
-                || !leadership.isLeader()
-                || !poller.hasFastDisk(preferredLeader)
-                || !isCaughtUp(preferredLeader)) {
-            preferredLeaderStableTicks = 0;
-        } else if (++preferredLeaderStableTicks
-                >= Math.min(STABLE_TICKS_BEFORE_TRANSFER, tickCount / UPTIME_TICKS_PER_STABLE_TICK)) {
-            preferredLeaderStableTicks = 0;
-            node.transferLeadershipTo(NodeNames.toPeerId(preferredLeader));
-        }
+    private void yieldToHigherPriority(List<String> members, int priority, String slowNodeName) {
+        List<String> candidates = members.stream()
+                .filter(name -> leadership.isLeader()
+                        && poller.getLeaderPriority(name) > priority
+                        && !name.equals(slowNodeName)
+                        && poller.hasFastDisk(name)
+                        && isCaughtUp(name))
+                .toList();
+        stableTicksByCandidate.keySet().retainAll(candidates);
+        candidates.forEach(name -> stableTicksByCandidate.merge(name, 1L, Long::sum));
+        long minStableTicks = Math.min(STABLE_TICKS_BEFORE_TRANSFER, tickCount / UPTIME_TICKS_PER_STABLE_TICK);
+        if (candidates.isEmpty()) return;
+        // The replicas of a zone return at about the same time, and a second transfer would stop the group again.
+        String target = Collections.max(candidates, Comparator.comparingInt(poller::getLeaderPriority));
+        if (stableTicksByCandidate.getOrDefault(target, 0L) < minStableTicks) return;
+        stableTicksByCandidate.clear();
+        node.transferLeadershipTo(NodeNames.toPeerId(target));
     }
 
     /** A transfer stops the group until its target has the whole log, so a slow leader is better than a lagging one. */
@@ -104,12 +115,13 @@ final class LeaderPlacement {
         }
     }
 
-    /** Returns whether the log of {@code peerName} is at most one tick behind, and no catch-up fills its link or disk. */
+    /** Returns whether the log of {@code peerName} is at most a tick and a round trip behind, and no catch-up fills its link or disk. */
     private boolean isCaughtUp(String peerName) {
         Peer peer = network.findPeer(peerName);
+        int roundTripTicks = Math.min(poller.getRoundTripTicks(peerName), MAX_ROUND_TRIP_TICKS);
         return peer != null
                 && poller.isNodeCaughtUp(peerName)
-                && !Positions.isBefore(peer.getProgress(), progressAtLastTick);
+                && !Positions.isBefore(peer.getProgress(), recentProgress.get(roundTripTicks));
     }
 
     /** Starts to transfer leadership to the most advanced follower. Returns false if there is none to transfer to. */

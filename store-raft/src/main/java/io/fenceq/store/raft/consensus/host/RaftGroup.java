@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.consensus.host;
 
+import io.fenceq.store.raft.consensus.PreferredLeaders;
+import io.fenceq.store.raft.consensus.ConsensusOptions;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.Task;
@@ -97,6 +99,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
     private volatile CatchUpStatus catchUpStatus = CatchUpStatus.BEHIND;
     private volatile @Nullable Running running;
     private volatile boolean isHalted;
+    private volatile boolean isPreferredInZone;
 
     private volatile boolean hasSeenAllMembersIntact;
     private CompletableFuture<?> nodeStart = CompletableFuture.completedFuture(null);
@@ -149,6 +152,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
             network.getPeers().forEach(Peer::maintainConnection);
             exchangeStatuses();
             recovery.onTick(context.identity().hasCluster());
+            updatePreference();
             Running current = running;
             if (current != null) {
                 if (context.group() == 0) context.identity().saveMemberAddresses(getMemberAddresses());
@@ -156,13 +160,30 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
                 current.catchUp().onTick(createStatus().build(), poller.getStatuses());
                 catchUpStatus = current.catchUp().getStatus();
                 catchUpLog.recordGroup(context.group(), catchUpStatus.isCaughtUp());
-                current.leaderPlacement().onTick(slowNodeSource.get());
+                current.leaderPlacement().onTick(getLeaderPriority(), slowNodeSource.get());
                 current.memberChanges().onTick(isLeader());
                 saveCommittedEntry();
                 if (isInitializing()) hasSeenAllMembersIntact = recovery.areAllMembersIntact();
             }
         };
         tick.runOrReport("Maintaining group " + context.group(), context.onFatalError());
+    }
+
+    private void updatePreference() {
+        ConsensusOptions options = context.options();
+        List<String> members = options.leaderZones().selectEqualMembers(options.zone(), getMembers(), network.getZones());
+        isPreferredInZone =
+                context.getNodeName().equals(PreferredLeaders.findLeader(context.group(), options.groupCount(), members));
+    }
+
+    /** Returns whether this replica is the group's preferred leader among the members whose zones have its priority. */
+    boolean isPreferredInZone() {
+        return isPreferredInZone;
+    }
+
+    /** Each replica reports its own priority, so replicas with different options cannot pass a group back and forth. */
+    private int getLeaderPriority() {
+        return 2 * context.options().leaderZones().getPriority(context.options().zone()) + (isPreferredInZone ? 1 : 0);
     }
 
     private void saveCommittedEntry() {
@@ -215,6 +236,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         Running current = running;
         GroupStatus.Builder status = recovery.createOwnStatus()
                 .setIsLeader(isLeader())
+                .setLeaderPriority(getLeaderPriority())
                 .setIsNodeCaughtUp(catchUpLog.isNodeCaughtUp())
                 .setIsDiskSlow(context.tuning().disk().getAllowance().getMillis() > 0);
         if (current != null)

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.consensus.status;
 
+import io.fenceq.store.raft.consensus.common.Ticks;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
@@ -19,6 +21,7 @@ public final class StatusPoller {
     private final Runnable onStatus;
     private final Map<String, StatusResponse> responsesByPeer = new TreeMap<>();
     private final Set<String> polledPeers = new HashSet<>();
+    private final Map<String, Integer> roundTripTicksByPeer = new HashMap<>();
     private long round;
 
     public StatusPoller(PeerLinks links, Function<String, StatusRequest> requestFactory, Runnable onStatus) {
@@ -56,6 +59,16 @@ public final class StatusPoller {
         return status.getCondition() != Condition.CONDITION_UNSPECIFIED && !status.getIsDiskSlow();
     }
 
+    /** Returns 0 unless the peer is responsive. */
+    public int getLeaderPriority(String peerName) {
+        return getRecentStatus(peerName).getLeaderPriority();
+    }
+
+    /** Returns the shortest time in which the peer has answered on the current connection, in ticks, rounded to the nearest. */
+    public int getRoundTripTicks(String peerName) {
+        return roundTripTicksByPeer.getOrDefault(peerName, 0);
+    }
+
     private GroupStatus getRecentStatus(String peerName) {
         StatusResponse response = responsesByPeer.get(peerName);
         return response != null && links.isResponsive(peerName)
@@ -77,16 +90,20 @@ public final class StatusPoller {
 
     public void pollPeers() {
         long requestRound = round;
+        long startMillis = Ticks.getMonotonicMillis();
         for (String name : links.getPeerNames()) {
             if (!polledPeers.add(name)) continue;
             links.sendRequest(name, requestFactory.apply(name), response -> {
                 polledPeers.remove(name);
                 if (response instanceof StatusResponse status && requestRound == round) {
                     responsesByPeer.put(name, status);
+                    float ticks = (float) (Ticks.getMonotonicMillis() - startMillis) / Ticks.TICK_MILLIS;
+                    roundTripTicksByPeer.merge(name, Math.round(ticks), Math::min);
                     links.recordStatus(name, status);
                     onStatus.run();
                 } else {
                     responsesByPeer.remove(name);
+                    roundTripTicksByPeer.remove(name);
                 }
             });
         }

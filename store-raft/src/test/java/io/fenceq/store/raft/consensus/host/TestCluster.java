@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.consensus.host;
 
+import io.fenceq.store.raft.consensus.LeaderZones;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -60,6 +61,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Applies to the replicas that start later. */
     boolean compressesAlways;
+
+    /** Applies to the replicas that start later. */
+    LeaderZones leaderZones = LeaderZones.NONE;
 
     TestCluster(Path directory, int groupCount) {
         this(directory, groupCount, NAMES);
@@ -146,10 +150,12 @@ final class TestCluster implements AutoCloseable {
                 getConsensusDirectory(name),
                 name,
                 zoneByName.getOrDefault(name, ""),
+                leaderZones,
                 peersByName.getOrDefault(name, addressByName),
                 groupCount,
                 "settings",
-                TransportSecurity.PLAINTEXT);
+                TransportSecurity.PLAINTEXT,
+ /* isSingleReplica= */ false);
         TestReplica replica =
                 new TestReplica(options, getDataDirectory(name).resolve("state"), beforeSync, compressesAlways);
         replicasByName.put(name, replica);

@@ -118,7 +118,7 @@ final class FollowCommand implements Callable<Integer> {
                     nextSaveNanos = System.nanoTime() + CUT_INTERVAL_NANOS;
                 }
                 if (isDue(nextWarningNanos)) {
-                    printEvent("No cut has succeeded for 30 s. A cut needs a round trip below 20 ms to every leader.");
+                    printEvent("No cut has succeeded for 30 s. A cut needs a punctual answer of every leader.");
                     nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
                 }
                 // Rows wait while commits are behind, because the store keeps those only for a while.

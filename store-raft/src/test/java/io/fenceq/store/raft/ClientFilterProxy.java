@@ -12,11 +12,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Forwards the loopback connections of one store node. It can slow all traffic, and drop that of its clients. */
+/** Forwards the loopback connections of one store node. It can slow all traffic, and delay or drop that of its clients. */
 public final class ClientFilterProxy implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final ServerSocket listener;
     private volatile boolean isDroppingClients;
+    private volatile long clientDelayMillis;
     private volatile int bytesPerSecond = Integer.MAX_VALUE;
 
     public ClientFilterProxy(String address, String nodeAddress) throws IOException {
@@ -32,6 +33,11 @@ public final class ClientFilterProxy implements AutoCloseable {
 
     void setDroppingClients(boolean isDroppingClients) {
         this.isDroppingClients = isDroppingClients;
+    }
+
+    /** Delays each direction of a client's connection. */
+    void setClientDelayMillis(long clientDelayMillis) {
+        this.clientDelayMillis = clientDelayMillis;
     }
 
     /** Limits each direction of each connection. */
@@ -71,6 +77,7 @@ public final class ClientFilterProxy implements AutoCloseable {
             boolean hasLostBytes = false;
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
                 hasLostBytes |= isClient && isDroppingClients;
+                if (isClient) LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(clientDelayMillis));
                 if (!hasLostBytes) writeAtLimitedRate(target, buffer, length);
             }
             return null;

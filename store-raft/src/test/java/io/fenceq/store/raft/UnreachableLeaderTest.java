@@ -1,5 +1,10 @@
 package io.fenceq.store.raft;
 
+import io.fenceq.store.raft.rpc.Messages;
+import io.fenceq.store.raft.client.RaftShardStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.AfterEach;
+import java.io.IOException;
 import static io.fenceq.store.raft.StoreCluster.NODE_NAMES;
 import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,24 +26,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The leader reaches its followers, but no client reaches the leader. */
+/** The leader reaches its followers, but clients reach it late or not at all. */
 class UnreachableLeaderTest {
     private final List<String> listenAddresses = new ArrayList<>();
     private final List<ClientFilterProxy> proxies = new ArrayList<>();
 
     @Test
     void servesAClientThatReachesOnlyTheFollowers(@TempDir Path directory) throws Exception {
-        try (var cluster = new StoreCluster(
-                directory,
-                options -> options.setGroupCount(1)
-                        .setKeptWhenSlow(true)
-                        .setListenAddress(listenAddresses.get(
-                                NODE_NAMES.indexOf(options.build().nodeName()))))) {
-            for (String address : cluster.getAddresses()) {
-                String listenAddress = LoopbackPorts.reserveAddress();
-                listenAddresses.add(listenAddress);
-                proxies.add(new ClientFilterProxy(address, listenAddress));
-            }
+        try (var cluster = createCluster(directory, 1)) {
             cluster.startAndInitialize();
             var store = new BlockingStore(cluster.connect(), cluster.clientLoop);
             assertInstanceOf(
@@ -61,9 +56,41 @@ class UnreachableLeaderTest {
             }
             proxies.get(leaderIndex).setDroppingClients(false);
             assertStoreServes(store, 5);
-        } finally {
-            for (ClientFilterProxy proxy : proxies) proxy.close();
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void givesCutsToAReaderThatIsFartherThanTheLongestPause(@TempDir Path directory) throws Exception {
+        try (var cluster = createCluster(directory, 3)) {
+            cluster.startAndInitialize();
+            try (var stream = RaftShardStream.connect(TransportSecurity.PLAINTEXT, cluster.getAddresses(), "test")) {
+                proxies.forEach(proxy -> proxy.setClientDelayMillis(Messages.MAX_CUT_PAUSE_MILLIS / 2 + 10));
+                var cut = stream.takeCut();
+                while (cut.isEmpty()) cut = stream.takeCut();
+                assertEquals(3, cut.orElseThrow().size());
+            }
+        }
+    }
+
+    @AfterEach
+    void closeProxies() throws IOException {
+        for (ClientFilterProxy proxy : proxies) proxy.close();
+    }
+
+    private StoreCluster createCluster(Path directory, int groupCount) throws IOException {
+        var cluster = new StoreCluster(
+                directory,
+                options -> options.setGroupCount(groupCount)
+                        .setKeptWhenSlow(true)
+                        .setListenAddress(listenAddresses.get(
+                                NODE_NAMES.indexOf(options.build().nodeName()))));
+        for (String address : cluster.getAddresses()) {
+            String listenAddress = LoopbackPorts.reserveAddress();
+            listenAddresses.add(listenAddress);
+            proxies.add(new ClientFilterProxy(address, listenAddress));
+        }
+        return cluster;
     }
 
     private static void assertStoreServes(BlockingStore store, long sequence) {

@@ -84,6 +84,11 @@ final class AdminConnection implements ConnectionListener {
         return call.result();
     }
 
+    /** Fails the requests that have been sent so far. May be called on any thread. */
+    void close() {
+        eventLoop.execute(() -> disconnect("closed locally"));
+    }
+
     private void startCall(Call<?> call) {
         if (connection == null) connection = Connection.connect(eventLoop, security, endpoint, handshake, this);
         long requestId = ++lastRequestId;

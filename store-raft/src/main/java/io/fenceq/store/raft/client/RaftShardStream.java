@@ -1,6 +1,7 @@
 package io.fenceq.store.raft.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.fenceq.store.raft.rpc.GroupLeader;
+import io.fenceq.store.raft.rpc.Lists;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -34,7 +35,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -143,18 +143,19 @@ public final class RaftShardStream implements ShardStream {
 
     @Override
     public Optional<List<LogPosition>> takeCut() throws InterruptedException {
-        // No group is paused unless all leaders answer within a pause's timeout. The steps run on the event loop.
-        long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(Messages.CUT_TIMEOUT_MILLIS);
-        var cut = callLeaders(group -> group.sendRequest(Messages.FINISH_CUT, body -> body.writeLong(0), body -> true))
-                .thenCompose(unused -> System.nanoTime() - deadlineNanos < 0
-                        ? callLeaders(group -> group.sendRequest(Messages.START_CUT, body -> {}, ByteBuf::readLong))
-                        : CompletableFuture.<List<Long>>failedFuture(new TimeoutException()))
-                .thenCompose(pauseIds -> callLeaders(group -> group.sendRequest(
-                        Messages.FINISH_CUT,
-                        body -> body.writeLong(pauseIds.get(groups.indexOf(group))),
-                        body -> new LogPosition(group.logId, body.readLong(), body.readLong()))));
         try {
-            return Optional.of(cut.get()).filter(positions -> positions.stream().allMatch(entry -> entry.term() > 0));
+            List<GroupLeader> leaders = eventLoop
+                    .submit(() -> groups.stream()
+                            .flatMap(group -> group.set.findLeader(group.index).stream())
+                            .toList())
+                    .get();
+            if (leaders.size() < groups.size()) return Optional.empty();
+            return groups.get(0)
+                    .sendRequest(
+                            Messages.TAKE_CUT,
+                            body -> Lists.writeList(body, leaders, leader -> leader.encode(body)),
+                            this::decodeCut)
+                    .get();
         } catch (ExecutionException timeout) {
             return Optional.empty();
         }
@@ -190,11 +191,11 @@ public final class RaftShardStream implements ShardStream {
         }
     }
 
-    private <T> CompletableFuture<List<T>> callLeaders(Function<Group, CompletableFuture<T>> call) {
-        List<CompletableFuture<T>> results = groups.stream().map(call).toList();
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(
-                        unused -> results.stream().map(CompletableFuture::join).toList());
+    private Optional<List<LogPosition>> decodeCut(ByteBuf body) {
+        if (body.readInt() != groups.size()) return Optional.empty();
+        return Optional.of(groups.stream()
+                .map(group -> new LogPosition(group.logId, body.readLong(), body.readLong()))
+                .toList());
     }
 
     private final class Group {

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.raft.rpc.GroupLeader;
 import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -237,6 +238,11 @@ public final class RaftStoreClient implements Store {
                                 () -> result.completeExceptionally(
                                         new IOException("no leader of store group " + group + " answers")))));
         return result;
+    }
+
+    Optional<GroupLeader> findLeader(int group) {
+        return Optional.ofNullable(router.getLeader(group))
+                .map(node -> new GroupLeader(node.getEndpoint(), layout.clusterId(), group));
     }
 
     /** Sends {@code frame} to every connected replica. */

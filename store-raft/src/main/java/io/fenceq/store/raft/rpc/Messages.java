@@ -63,8 +63,8 @@ public final class Messages {
     public static final byte RETAIN_COMMITS = 33;
 
     /**
-     * Request to a leader: a group index (4 bytes). It defers the group's writes until {@link #FINISH_CUT} or its timeout. The reply
-     * is the ID of that pause (8 bytes), or 0 if another one lasts.
+     * Request to a leader: a group index (4 bytes) and a timeout in milliseconds (8). It defers the group's writes until {@link
+     * #FINISH_CUT} or that timeout. The reply is the ID of that pause (8 bytes), or 0 if another one lasts.
      */
     public static final byte START_CUT = 34;
 
@@ -73,6 +73,12 @@ public final class Messages {
      * committed entry, or zeros if the pause had ended.
      */
     public static final byte FINISH_CUT = 35;
+
+    /**
+     * Request to any replica: a group index (4 bytes) that only routes it, and a list of {@link GroupLeader}s, to which the node sends
+     * {@link #START_CUT} and {@link #FINISH_CUT}. The reply is a list of their terms (8 bytes) and indexes (8), which is empty after a failure.
+     */
+    public static final byte TAKE_CUT = 50;
 
     /** Lets the groups continue after a loss. Requires the recovery lock. The request and the reply are empty. */
     public static final byte ACCEPT_DATA_LOSS = 12;
@@ -114,7 +120,7 @@ public final class Messages {
     public static final long NO_REQUEST_ID = 0;
 
     /** How long {@link #START_CUT} defers writes at most. */
-    public static final long CUT_TIMEOUT_MILLIS = 20;
+    public static final long MAX_CUT_PAUSE_MILLIS = 400;
 
     /** The leader of this group holds the membership. */
     public static final int MEMBERSHIP_GROUP = 0;

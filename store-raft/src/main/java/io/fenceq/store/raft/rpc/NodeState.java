@@ -29,7 +29,7 @@ public record NodeState(
         Lists.writeList(output, leaderTermByGroup, output::writeLong).writeBoolean(isSpaceLow);
         Lists.writeEndpoints(output, replicas);
         Frames.writeString(Lists.writeList(output, preferredGroups, output::writeInt), zone);
-        Lists.writeList(output, leaderZones.names(), name -> Frames.writeString(output, name));
+        Lists.writeStrings(output, leaderZones.names());
         return Frames.writeString(output, slowReason);
     }
 
@@ -40,7 +40,7 @@ public record NodeState(
                 Lists.readEndpoints(input),
                 Lists.readList(input, input::readInt),
                 Frames.readString(input),
-                new LeaderZones(Lists.readList(input, () -> Frames.readString(input))),
+                new LeaderZones(Lists.readStrings(input)),
                 Frames.readString(input));
     }
 }

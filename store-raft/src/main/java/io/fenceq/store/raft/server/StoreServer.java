@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.server;
 
+import io.fenceq.store.raft.client.CutCoordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -170,6 +171,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     }
 
     private final class ClientListener implements ConnectionListener {
+        private final CutCoordinator cuts = new CutCoordinator(eventLoop, security, host.getNodeName());
         private @Nullable ClientRelay relay;
         private @Nullable String memberName;
         private boolean isStreamAudited;
@@ -214,6 +216,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         @Override
         public void onClose(Connection connection, String reason) {
             connections.remove(connection);
+            cuts.close();
             if (relay != null) relay.close();
             // Tools, and brokers during discovery, connect without a cluster ID and send no heartbeats.
             if (connection.getPeer().clusterId() == Handshake.UNKNOWN_CLUSTER_ID) return;
@@ -246,6 +249,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                 case Messages.READ_ROWS,
                         Messages.READ_COMMITS,
                         Messages.RETAIN_COMMITS,
+                        Messages.TAKE_CUT,
                         Messages.START_CUT,
                         Messages.FINISH_CUT -> {
                     GroupReplica group = readGroup(connection, body);
@@ -253,7 +257,8 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                         AdminHandler.startAuditRecord(connection, "streamData", null)
                                 .log("Operator action");
                     isStreamAudited = true;
-                    streamHandler.handleRequest(connection, type, requestId, group, body);
+                    if (type == Messages.TAKE_CUT) StreamHandler.takeCut(connection, requestId, cuts, body);
+                    else streamHandler.handleRequest(connection, type, requestId, group, body);
                 }
                 case Messages.PING -> sendState(connection);
                 case Messages.OPEN_RELAY -> {

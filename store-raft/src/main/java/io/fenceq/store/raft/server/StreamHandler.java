@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.server;
 
+import io.fenceq.store.raft.rpc.GroupLeader;
+import io.fenceq.store.raft.rpc.Lists;
+import io.fenceq.store.raft.client.CutCoordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -82,15 +85,27 @@ final class StreamHandler implements AutoCloseable {
             case Messages.READ_COMMITS ->
                 AdminHandler.replyWhenDone(connection, requestId, readCommits(log, body), LoggedOperations::encode);
             case Messages.START_CUT ->
-                connection.send(Messages.startFrame(Messages.RESULT, requestId).writeLong(startCut(group)));
+                connection.send(Messages.startFrame(Messages.RESULT, requestId).writeLong(startCut(group, body.readLong())));
             case Messages.FINISH_CUT ->
                 AdminHandler.replyWhenDone(
                         connection,
                         requestId,
                         finishCut(group, log, body.readLong()),
-                        (entry, output) -> output.writeLong(entry.getTerm()).writeLong(entry.getIndex()));
+                        StreamHandler::writePosition);
             default -> throw new IllegalArgumentException("unknown request type " + type);
         }
+    }
+
+    static void takeCut(Connection connection, long requestId, CutCoordinator coordinator, ByteBuf body) {
+        AdminHandler.replyWhenDone(
+                connection,
+                requestId,
+                coordinator.takeCut(Lists.readList(body, () -> GroupLeader.decode(body))),
+                (entries, output) -> Lists.writeList(output, entries, entry -> writePosition(entry, output)));
+    }
+
+    private static void writePosition(Position entry, ByteBuf output) {
+        output.writeLong(entry.getTerm()).writeLong(entry.getIndex());
     }
 
     @Override
@@ -148,9 +163,14 @@ final class StreamHandler implements AutoCloseable {
     }
 
     /** This node draws the ID, so that a repeated request cannot renew a pause that has been interrupted. */
-    private long startCut(GroupReplica group) {
+    private long startCut(GroupReplica group, long timeoutMillis) {
+        checkArgument(
+                timeoutMillis > 0 && timeoutMillis <= Messages.MAX_CUT_PAUSE_MILLIS,
+                "timeoutMillis must be 1 to %s, but is %s",
+                Messages.MAX_CUT_PAUSE_MILLIS,
+                timeoutMillis);
         long pauseId = ThreadLocalRandom.current().nextLong() | 1;
-        return pauses.startPause(group, pauseId, Messages.CUT_TIMEOUT_MILLIS) ? pauseId : 0;
+        return pauses.startPause(group, pauseId, timeoutMillis) ? pauseId : 0;
     }
 
     /**

@@ -89,7 +89,7 @@ class WritePauseTest {
 
     /** Returns the term of the cut, which is finished only after the write's reply. */
     private static CompletableFuture<Long> writeDuringCut(AdminConnection node) {
-        return sendRequest(node, Messages.START_CUT, body -> body.writeInt(0), ByteBuf::readLong)
+        return sendRequest(node, Messages.START_CUT, body -> body.writeInt(0).writeLong(20), ByteBuf::readLong)
                 .thenCompose(pauseId -> sendRequest(
                                 node,
                                 Messages.WRITE,

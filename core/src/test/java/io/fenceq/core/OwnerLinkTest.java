@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import io.fenceq.protocol.v1.ErrorCode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,7 +12,6 @@ import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.store.Member;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,13 +50,16 @@ class OwnerLinkTest {
     }
 
     @Test
-    void knownIssueRequestWaitsWhileBytesOfItsResponseArrive() {
+    void requestWaitsUpToAMinuteWhileBytesOfItsResponseArrive() {
         var responses = broker.submit("get_queue {queue: 'q'}");
         receiveBytes(15);
         assertEquals(List.of(), responses);
         receiveBytes(5);
 
-        KnownIssue.expectFailure("answered in time", () -> assertEquals(List.of(), responses));
+        assertEquals(List.of(), responses);
+
+        receiveBytes(185);
+        assertEquals(ErrorCode.OUTCOME_UNKNOWN, responses.get(0).getProblem().getCode());
     }
 
     @Test

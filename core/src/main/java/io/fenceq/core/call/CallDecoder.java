@@ -68,6 +68,7 @@ public final class CallDecoder {
                 case ShardRequest.IS_OVER_GATEWAY_SHARE_FIELD_NUMBER ->
                     call.isOverGatewayShare = input.readVarint() != 0;
                 case ShardRequest.DEADLINE_MILLIS_FIELD_NUMBER -> call.deadlineMillis = input.readVarint();
+                case ShardRequest.EXTENSION_MILLIS_FIELD_NUMBER -> call.extensionMillis = input.readVarint();
                 case ShardRequest.TRANSIT_MILLIS_FIELD_NUMBER -> call.transitMillis = input.readVarint();
                 case ShardRequest.CALL_ORDER_FIELD_NUMBER -> {
                     int outerEndOffset = input.enterMessage();

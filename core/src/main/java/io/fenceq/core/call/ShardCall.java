@@ -35,6 +35,7 @@ public final class ShardCall implements CommitOutput.Recipient {
     public long id;
     public int shard;
     public long deadlineMillis = Long.MAX_VALUE;
+    public long extensionMillis;
     /** The first of call_ids. */
     public int callId;
 

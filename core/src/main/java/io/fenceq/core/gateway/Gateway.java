@@ -171,6 +171,7 @@ public final class Gateway implements Role {
         call.caller = caller;
         if (request.hasCallOrder()) call.callOrder = request.getCallOrder();
         call.isOverShare = isOverShare;
+        call.extendForSize(request.getSerializedSize());
         if (Enqueues.countTasks(request) > 0) call.transitMillis = getTransitMillis(caller);
         startCall(call, Changes.addRequestId(request, context.random));
         return caller::markDisconnected;

@@ -43,8 +43,9 @@ final class StreamCall extends EncodedCall {
         hasTimeout = request.hasTimeout();
     }
 
-    /** Returns false, and changes nothing, unless {@code request} is permitted, admitted and can be sent now. */
+    /** Returns false, and changes nothing, unless {@code request} is small, permitted, admitted and can be sent now. */
     static boolean tryStart(ClientStream stream, EncodedRequest request) {
+        if (request.length >= Call.BYTES_PER_EXTENSION_SECOND) return false;
         Gateway gateway = stream.gateway;
         String queue = request.getQueue();
         if (!gateway.admission.hasCapacity(queue == null ? 0 : 1, queue == null, request.estimateHeapBytes()))

@@ -96,7 +96,7 @@ class CallDecoderTest {
                 .setGroupId(random.nextLong())
                 .setIsOverGatewayShare(random.nextBoolean())
                 .setDeadlineMillis(random.nextLong())
-                .setTransitMillis(random.nextInt(10))
+                .setExtensionMillis(random.nextInt(10)).setTransitMillis(random.nextInt(10))
                 .setIsFromOtherHistory(random.nextBoolean());
         var batch = EnqueueTasksRequest.newBuilder();
         boolean isBatch = random.nextBoolean();
@@ -133,7 +133,7 @@ class CallDecoderTest {
                 .setGroupId(call.groupId)
                 .setIsOverGatewayShare(call.isOverGatewayShare)
                 .setDeadlineMillis(call.deadlineMillis)
-                .setTransitMillis(call.transitMillis);
+                .setExtensionMillis(call.extensionMillis).setTransitMillis(call.transitMillis);
         var batch = EnqueueTasksRequest.newBuilder();
         for (NewTask task : call.tasks) {
             envelope.addQueueIds(task.queueId).addCallIds(task.callId);

@@ -140,6 +140,8 @@ final class PollSession extends Session {
         }
         boolean isDone = hasVisitedOwners || areOverdueProbesComplete || nowNanos >= getSearchDeadlineNanos();
         long pullDeadlineNanos = Math.min(returnDeadlineNanos, probeDeadlineNanos + PULL_TIMEOUT_NANOS);
+        if (tasks.isEmpty() && nowNanos >= pullDeadlineNanos)
+            pullDeadlineNanos = Math.min(pullDeadlineNanos + getPullExtensionNanos(), nowNanos + PROBE_TIMEOUT_NANOS);
         if (pulls.isEmpty() ? isDone : nowNanos >= pullDeadlineNanos) {
             finish();
         } else if (nowNanos < waitDeadlineNanos) {
@@ -156,6 +158,14 @@ final class PollSession extends Session {
             pool.watchPoll(this);
             timer.scheduleBy(nowNanos < probeDeadlineNanos ? probeDeadlineNanos : pullDeadlineNanos);
         }
+    }
+
+    /** A hand-out that takes longer than a poll to arrive would otherwise never reach a worker. */
+    private long getPullExtensionNanos() {
+        return pulls.stream()
+                .mapToLong(pull -> pull.owner.link.getAnswerExtensionNanos())
+                .max()
+                .orElse(0);
     }
 
     /** A poll without tasks fails at this deadline, so it waits as long as any other request. */

@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class Call {
     public static final long TIMEOUT_NANOS = Context.CALL_TIMEOUT_MILLIS * Context.MILLISECOND;
 
+    /** A slow link extends the time of a call by at most this much. */
+    public static final long MAX_EXTENSION_NANOS = 55 * Context.SECOND;
+
+    /** A request gets one further second for each multiple of this size, which is 256 kbit/s. */
+    public static final int BYTES_PER_EXTENSION_SECOND = 32 << 10;
+
     public final Principal principal;
     public final long deadlineNanos;
 
@@ -31,6 +37,9 @@ public final class Call {
 
     /** See {@code ShardRequest.transit_millis}. */
     public long transitMillis;
+
+    /** Of a large request: how long after {@link #deadlineNanos} a subrequest that has been sent may still be decided. */
+    public long extensionNanos;
 
     public @Nullable CallOrder callOrder;
 
@@ -63,8 +72,13 @@ public final class Call {
         part.selection = selection;
         part.isOverShare = isOverShare;
         part.transitMillis = transitMillis;
+        part.extensionNanos = extensionNanos;
         part.callOrder = callOrder;
         return part;
+    }
+
+    public void extendForSize(int requestBytes) {
+        extensionNanos = Math.min(requestBytes / BYTES_PER_EXTENSION_SECOND * Context.SECOND, MAX_EXTENSION_NANOS);
     }
 
     public void addAnswerListener(Runnable listener) {

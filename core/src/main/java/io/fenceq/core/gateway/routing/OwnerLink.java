@@ -33,6 +33,11 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     /** An idle link is pinged too, rarely: announcements and notices arrive unasked. On average, a check pings at most one. */
     private static final int IDLE_CHECKS_BEFORE_PING = 100;
 
+    /** Covers the gaps between the reads of a slow frame, and the start of the next one. */
+    private static final long SLOW_FRAME_HOLD_NANOS = 1_000 * MILLISECOND;
+
+    private static final int CHECKS_BEFORE_FRAME_IS_SLOW = 2;
+
     private static final double SENT_PER_ACCEPTED_TASK = 1.25;
 
     private record PartitionId(long queueId, int shard) {
@@ -60,6 +65,11 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     private int silentCheckCount;
     private int idleCheckCount;
     private boolean hasReceivedFrame;
+
+    /** The checks since the first bytes of an incomplete frame, or -1 between frames. */
+    private int frameCheckCount = -1;
+
+    private long slowFrameEndNanos;
 
     /** The owner's clock is at least this far ahead of the gateway's, because its frames arrive late. */
     private long ownerClockOffsetMillis;
@@ -129,12 +139,21 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     @Override
     public void onBytesReceived() {
         silentCheckCount = 0;
+        frameCheckCount = Math.max(frameCheckCount, 0);
+        if (frameCheckCount >= CHECKS_BEFORE_FRAME_IS_SLOW)
+            slowFrameEndNanos = router.context.getNanos() + SLOW_FRAME_HOLD_NANOS;
+    }
+
+    /** Returns how long after its deadline an answer is still awaited, because it may be in or behind a slow frame. */
+    public long getAnswerExtensionNanos() {
+        return router.context.getNanos() < slowFrameEndNanos ? Call.MAX_EXTENSION_NANOS : 0;
     }
 
     @Override
     public void onFrame(OwnerFrame frame) {
         if (!hasReceivedFrame) router.failures.recordFirstFrame(incarnation);
         hasReceivedFrame = true;
+        frameCheckCount = -1;
         ownerClockOffsetMillis = frame.getOwnerTimeMillis() - getMillis();
         if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordLateAnswer(silentCheckCount);
         silentCheckCount = 0;
@@ -163,8 +182,9 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     }
 
     void checkDeadlines() {
-        long nowNanos = router.context.getNanos();
-        List<Router.Subrequest> expiredSubrequests = findSubrequests(request -> request.getDeadlineNanos() <= nowNanos);
+        if (frameCheckCount >= 0) frameCheckCount++;
+        long expiryNanos = router.context.getNanos() - getAnswerExtensionNanos();
+        List<Router.Subrequest> expiredSubrequests = findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos);
         for (Router.Subrequest subrequest : expiredSubrequests) subrequestsById.remove(subrequest.request.getId());
         for (Router.Subrequest subrequest : expiredSubrequests) {
             subrequest.call.isInDoubt = true;

@@ -80,7 +80,7 @@ public final class Router {
 
         @Override
         long getDeadlineNanos() {
-            return call.deadlineNanos;
+            return call.deadlineNanos + call.extensionNanos;
         }
 
         @Override
@@ -191,6 +191,7 @@ public final class Router {
         if (request.getShard() == Context.CATALOG_SHARD
                 && !histories.getSeenIds().isEmpty())
             request.clearSeenHistoryIds().addAllSeenHistoryIds(histories.getSeenIds());
+        if (call.extensionNanos > 0) request.setExtensionMillis(call.extensionNanos / MILLISECOND);
         if (call.selection != null) request.setSelection(call.selection);
         if (call.isOverShare) request.setIsOverGatewayShare(true);
         if ((request.hasRequest() || request.hasScanTasks())
@@ -289,7 +290,9 @@ public final class Router {
 
     private void sendSubrequest(Subrequest subrequest) {
         if (subrequest.call.isAnswered()) return;
-        if (context.getNanos() >= subrequest.call.deadlineNanos || subrequest.isAbandonedEnqueue()) {
+        // An owner may decide an earlier copy until the extended deadline, so a call in doubt must not end sooner.
+        long deadlineNanos = subrequest.call.isInDoubt ? subrequest.getDeadlineNanos() : subrequest.call.deadlineNanos;
+        if (context.getNanos() >= deadlineNanos || subrequest.isAbandonedEnqueue()) {
             failSubrequest(subrequest);
             return;
         }

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.request;
 
+import static io.fenceq.core.common.Context.MILLISECOND;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
 import static java.util.Objects.requireNonNull;
@@ -159,13 +160,16 @@ final class EnqueueOperation extends RequestOperation {
 
     /** A later copy of a delayed request may have created a task whose key has expired by now. */
     private boolean checkTransitTime() {
+        long nowMillis = shard.context.getNanos() / MILLISECOND;
+        long usedExtensionMillis = call.extensionMillis == 0 ? 0 : nowMillis - call.deadlineMillis + call.extensionMillis;
+        long delayMillis = call.transitMillis + Math.max(0, usedExtensionMillis);
         for (Item item : items) {
             long retentionMillis = item.partition.getSettings().getTaskKeyRetentionMillis();
             if (retentionMillis != QueueDefaults.RETAIN_FOREVER
-                    && call.transitMillis > Math.max(CALL_TIMEOUT_MILLIS, retentionMillis - CALL_TIMEOUT_MILLIS)) {
+                    && delayMillis > Math.max(CALL_TIMEOUT_MILLIS, retentionMillis - CALL_TIMEOUT_MILLIS)) {
                 failNow(
                         ErrorCode.UNAVAILABLE,
-                        "the request may have been delayed by " + call.transitMillis
+                        "the request may have been delayed by " + delayMillis
                                 + " ms, which is too long for taskKeyRetentionMillis=" + retentionMillis);
                 return false;
             }

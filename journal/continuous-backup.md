@@ -26,6 +26,16 @@ A cut has two times. It includes what was confirmed before its start, which is t
 The first version paused the leaders and then found out whether the follower was near enough. A distant follower would have stalled writes for 20 ms at every try, and never succeeded.
 A first round now pauses nothing, and the cut is skipped unless that round took less than 20 ms. Pausing at an agreed wall-clock time would work from any distance, but a clock error would then give an inconsistent cut unnoticed.
 
+That left a follower in another region without any cut, although that is where a backup belongs.
+
+| Option | Why not |
+|---|---|
+| A pause as long as the follower's round trip | At 80 ms, 4% of all writes would wait for it |
+| A pause at an instant that the follower estimates per leader | The provable error of that estimate is the round trip again |
+| **A store node runs the three rounds for the follower** | Chosen. The follower names the leaders, so the node needs no map of the other replica sets |
+
+The pause's timeout is 20 ms above the shortest of the node's probe rounds. Leaders in several regions therefore give cuts too, at the price of a round trip that each of their commits already pays.
+
 ## Measurements
 
 `peer` at 5,000 tasks/s, with one broker, three store nodes, the generator and the follower on four cores of a machine that other builds shared. Runs of 15 s, alternately:

@@ -23,7 +23,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 - Probes are stop-and-wait. With a second one in flight, TCP repairs a loss early, and it looks like jitter.
 - A loss is counted in the ticks of both ends. Otherwise two pausing peers would make the only healthy node look lossy.
 - A node's delay is that to its nearest peer. A broker replaces distant and slow peers, so it finds a near one if one exists.
-- A delay relative to each link's own history would never drain a distant region, but would miss a machine that is slow from its start. `--keep-when-slow` covers the region.
+- A delay relative to each link's own history would never drain a distant region, but would miss a machine that is slow from its start. It is used [only between zones](regions.md#distance-or-slowness).
 
 ## What to move
 

@@ -164,7 +164,7 @@ class EncodedRequestTest {
         assertEquals(firstTries, sentRequests);
         // The link stays open, so the silent owner keeps its shards.
         for (int millis = 0; millis < Context.CALL_TIMEOUT_MILLIS + 200; millis += 100) {
-            link.onBytesReceived();
+            link.onFrame(OwnerFrame.getDefaultInstance());
             broker.advanceMillis(100);
         }
         assertEquals(frame.getRequestsCount(), getResponses().size());

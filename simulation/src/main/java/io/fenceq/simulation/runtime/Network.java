@@ -1,5 +1,6 @@
 package io.fenceq.simulation.runtime;
 
+import io.fenceq.core.proto.GatewayFrame;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
@@ -37,6 +38,8 @@ public final class Network {
     private static final long MIN_LATENCY_NANOS = 20_000;
     private static final long RETRANSMISSION_NANOS = 200 * Scheduler.MILLI;
 
+    private static final int READS_PER_SECOND = 10;
+
     private final Scheduler scheduler;
     private final Map<Route, Integer> blockCountsByRoute = new HashMap<>();
     private final Map<String, Long> sendDelayNanosByName = new HashMap<>();
@@ -45,6 +48,7 @@ public final class Network {
     private double stallRate;
     private long packetCount;
     private long connectionDelayNanos;
+    private int bytesPerSecond = Integer.MAX_VALUE;
     private FrameObserver frameObserver = (from, to, frame) -> {};
 
     public Network(Scheduler scheduler) {
@@ -63,6 +67,11 @@ public final class Network {
     /** Adds a fixed one-way delay to all connections, but not to calls of the store. */
     public void setConnectionDelayNanos(long connectionDelayNanos) {
         this.connectionDelayNanos = connectionDelayNanos;
+    }
+
+    /** Makes each frame arrive in parts, at this rate. Calls of the store are not limited. */
+    public void setBytesPerSecond(int bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     /** Delays everything that the node {@code name} sends, calls of the store included. */
@@ -167,6 +176,7 @@ public final class Network {
             if (isClosed || !node.isAlive()) return;
             traceFrame("->", frame);
             frameObserver.onFrame(node.getName(), peerName, frame);
+            if (bytesPerSecond < Integer.MAX_VALUE) transmitParts(frame);
             transmit(() -> {
                 Endpoint<R, S> receiver = requireNonNull(peer);
                 if (receiver.node.isAlive()) {
@@ -182,6 +192,22 @@ public final class Network {
             if (isClosed) return;
             isClosed = true;
             transmit(() -> requireNonNull(peer).notifyClosed());
+        }
+
+        /** As in a real broker, an owner answers each second of an incomplete frame like a ping. */
+        @SuppressWarnings("unchecked") // The ping has the class of the frame.
+        void transmitParts(S frame) {
+            for (int part = 1; part <= frame.getSerializedSize() / (bytesPerSecond / READS_PER_SECOND); part++) {
+                lastArrivalNanos = Math.max(lastArrivalNanos, scheduler.getTimeNanos()) + Scheduler.SECOND / READS_PER_SECOND;
+                boolean isPing = frame instanceof GatewayFrame && part % READS_PER_SECOND == 0;
+                transmit(() -> {
+                    Endpoint<R, S> receiver = requireNonNull(peer);
+                    receiver.node.run(() -> {
+                        if (isPing) receiver.receive((S) GatewayFrame.newBuilder().setPing(true).build());
+                        else if (!receiver.isClosed) requireNonNull(receiver.listener).onBytesReceived();
+                    });
+                });
+            }
         }
 
         void receive(R frame) {

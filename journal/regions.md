@@ -1,0 +1,39 @@
+# Three regions
+
+## Problem
+
+Five replicas as 2 + 2 + 1 survived the loss of a region, but leaders followed name order, so one of them sat in the far region. That replica also counted as slow, and kept the health `degraded`.
+The options were compared by reasoning, and only the chosen ones were built.
+
+## Who leads
+
+| Option | Why not |
+|---|---|
+| The Raft library's election priorities | They are part of the replicated configuration, so a change of the list would be a change of members |
+| Each leader computes the preferred replica from its own list | Two nodes with different lists, as during a rolling restart, pass a group back and forth. So do two nodes of which only one knows a stopped replica's zone |
+| **Each replica reports its own priority, and a leader yields only to a higher one** | Chosen. Every transfer raises the leader's priority, so there is no cycle |
+
+Elections ignore the priority. A far replica can win one, and yields 3 s later. Delaying it would lengthen the outage whenever only it has the latest entry.
+
+A candidate had to be at most one tick of 100 ms behind, which a replica with a longer round trip never is under load. The allowance now includes its shortest round trip.
+
+Brokers publish a zone priority too. If only the first zone's brokers owned shards, the first one to return after an outage would get the load of all. So the next zone keeps a share while it has over twice as many.
+
+## Distance or slowness
+
+Between two zones, only the round trip above the shortest one so far counts. Applying that only to a node without a peer in its own zone would still find a machine that is slow from its start.
+But then the failure of one of two near replicas makes the other look 30 ms slower than the rest, and a delay of one makes both look slow.
+
+## Slow links
+
+A request that took over 5 s between two brokers never succeeded. The owner must not decide an enqueue after its task key may have expired, so the deadline cannot follow the link's progress: the gateway fixes it when it sends the request.
+It grows with the size instead, and the owner counts the used part as delay against the retention. Counting all of it would have refused every large task of a queue with a short retention, on any link.
+A request that was never sent still fails after 5 s. A response needs no such bound, so the gateway waits while the bytes of a slow frame arrive.
+
+## Measurements
+
+`bin/region-benchmark workloads/peer.json`, with all processes and the network's router on six cores of a busy machine. Each row is one run, in which region a was cut off for 15 s.
+
+| Tasks/s | Round trips | Healthy p50 | p50 during the cut | Longest wait: cut; return | Failed enqueues; violations |
+|---|---|---|---|---|---|
+| 3,000 | 30 and 80 ms | 65 ms | 124 ms | 2.3; 1.1 s | 0; 0 |

@@ -24,7 +24,8 @@ final class BrokerHealth implements AutoCloseable {
     private volatile boolean isDrainedAsSlow;
 
     BrokerHealth(BrokerConfig config, TransportSecurity security, RoleLoop<BrokerCore> coreLoop) {
-        monitor = new HealthMonitor(config.name(), config.location().zone(), SlownessDetector.BROKER_LINK_COUNT, security);
+        monitor = new HealthMonitor(
+                config.name(), config.location().zone(), SlownessDetector.BROKER_LINK_COUNT, security);
         isKeptWhenSlow = config.isKeptWhenSlow();
         this.coreLoop = coreLoop;
     }

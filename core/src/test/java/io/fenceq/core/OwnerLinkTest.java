@@ -1,6 +1,5 @@
 package io.fenceq.core;
 
-import io.fenceq.protocol.v1.ErrorCode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +9,7 @@ import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.store.Member;
 import java.util.ArrayList;

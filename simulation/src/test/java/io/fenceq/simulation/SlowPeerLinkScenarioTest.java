@@ -24,8 +24,8 @@ class SlowPeerLinkScenarioTest {
         assertEquals(Problem.getDefaultInstance(), enqueueLargeTask().getProblem());
 
         Request.Builder query = Request.newBuilder();
-        query.getGetTaskBuilder().setQueue(Scenario.QUEUE).setTaskKey("large");
-        assertTrue(callOtherBroker(query).getSerializedSize() > PAYLOAD.size());
+        query.getGetTaskPayloadBuilder().setQueue(Scenario.QUEUE).setTaskKey("large");
+        assertEquals(PAYLOAD, callOtherBroker(query).getGetTaskPayload().getPayload());
 
         Request.Builder poll = Scenario.createPoll();
         poll.getLeaseTasksBuilder().setLeaseMillis(60_000);
@@ -37,7 +37,10 @@ class SlowPeerLinkScenarioTest {
     @Test
     void refusesAnEnqueueWhoseTransferExceedsTheRetention() {
         Request.Builder update = Request.newBuilder();
-        update.getUpdateQueueBuilder().setQueue(Scenario.QUEUE).getSettingsBuilder().setTaskKeyRetentionMillis(10_000);
+        update.getUpdateQueueBuilder()
+                .setQueue(Scenario.QUEUE)
+                .getSettingsBuilder()
+                .setTaskKeyRetentionMillis(10_000);
         assertTrue(callOtherBroker(update).hasUpdateQueue());
 
         scenario.cluster.getNetwork().setBytesPerSecond(BYTES_PER_SECOND);

@@ -1,7 +1,7 @@
 package io.fenceq.store;
 
-import java.util.OptionalInt;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**

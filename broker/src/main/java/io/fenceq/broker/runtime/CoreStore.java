@@ -1,6 +1,5 @@
 package io.fenceq.broker.runtime;
 
-import java.util.OptionalInt;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
@@ -11,6 +10,7 @@ import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** Runs the callbacks of a store through {@link RoleLoop#runInRole}. */

@@ -1,5 +1,6 @@
 package io.fenceq.cli.backup;
 
+import com.google.common.primitives.Ints;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.stream.CommitPage;
@@ -21,6 +22,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,8 @@ final class BackupFollower {
     /** A base begins once the commits since the previous one are this multiple of its rows, which bounds the time of a restore. */
     private static final int COMMIT_BYTES_PER_ROW_BYTE = 2;
 
+    private static final int MAX_SHARDS_PER_READ = 64;
+
     private final ShardStream stream;
     private final SegmentDirectory directory;
     private final Limits limits;
@@ -62,6 +67,7 @@ final class BackupFollower {
     private final NavigableMap<Long, Instant> firstCutEndsByBaseNumber = new TreeMap<>();
     private FollowerState state;
     private long recordBytes;
+    private int shardsPerRead = 1;
     private long nextNumber = 1;
     private long previousChecksum;
 
@@ -102,7 +108,7 @@ final class BackupFollower {
         return completeBaseNumber > 0;
     }
 
-    /** Reads one page of the current base, and the commits before it. Returns false if no base is being copied. */
+    /** Reads the next pages of the current base, and the commits before them. Returns false if no base is being copied. */
     boolean copyRows() throws IOException, InterruptedException {
         return isCopyingBase() && runOrRestart(this::readRows);
     }
@@ -204,10 +210,43 @@ final class BackupFollower {
 
     private boolean readRows() throws IOException, InterruptedException {
         int shard = state.nextShard;
+        if (state.cursor.length > 0) addPage(shard, stream.readRows(shard, state.cursor, getLogIndex(shard)));
+        else readFirstPages();
+        return true;
+    }
+
+    /** Reads several shards at once while they are small, because a distant follower would take minutes for one round trip each. */
+    private void readFirstPages() throws IOException, InterruptedException {
+        Map<Integer, List<Integer>> shardsByGroup = IntStream.range(
+                        state.nextShard, Math.min(shardCount, state.nextShard + shardsPerRead))
+                .boxed()
+                .collect(Collectors.groupingBy(stream.getLayout()::getGroup));
+        NavigableMap<Integer, RowPage> pagesByShard = new TreeMap<>();
+        for (List<Integer> shards : shardsByGroup.values()) {
+            List<RowPage> pages = stream.readFirstPages(shards, getLogIndex(shards.get(0)));
+            for (int index = 0; index < pages.size(); index++) pagesByShard.put(shards.get(index), pages.get(index));
+        }
+        long byteCount = pagesByShard.values().stream()
+                .mapToLong(page -> page.rows().getByteCount())
+                .sum();
+        boolean areSmall = byteCount < ShardStream.PAGE_BYTES
+                && pagesByShard.values().stream().allMatch(RowPage::isLast);
+        shardsPerRead = Ints.constrainToRange(areSmall ? 2 * shardsPerRead : shardsPerRead / 2, 1, MAX_SHARDS_PER_READ);
+        for (Map.Entry<Integer, RowPage> page : pagesByShard.entrySet()) {
+            // An earlier shard has further pages, or has a page of a later state.
+            if (page.getKey() != state.nextShard || page.getValue().log().index() < getLogIndex(page.getKey())) return;
+            addPage(page.getKey(), page.getValue());
+        }
+    }
+
+    private long getLogIndex(int shard) {
+        StreamPosition position = state.positionsByGroup.get(stream.getLayout().getGroup(shard));
+        return position == null ? 0 : position.log().index();
+    }
+
+    private void addPage(int shard, RowPage page) throws IOException, InterruptedException {
         int group = stream.getLayout().getGroup(shard);
         StreamPosition known = state.positionsByGroup.get(group);
-        RowPage page = stream.readRows(
-                shard, state.cursor, known == null ? 0 : known.log().index());
         StreamPosition position =
                 known == null ? new StreamPosition(page.log(), Map.of()) : readCommitsThrough(group, page.log());
         state.positionsByGroup.put(group, position.addShard(shard, page));
@@ -220,7 +259,6 @@ final class BackupFollower {
                     + " bytes of rows.");
         }
         writeSegmentIfFull();
-        return true;
     }
 
     private StreamPosition readCommitsThrough(int group, LogPosition end) throws IOException, InterruptedException {

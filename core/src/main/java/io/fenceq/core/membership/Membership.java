@@ -257,7 +257,8 @@ public final class Membership {
             adoptView(currentView);
             checkReplacement();
             store.findZonePriority(zone)
-                    .ifPresent(priority -> publishState(state.toBuilder().setZonePriority(priority).build()));
+                    .ifPresent(priority -> publishState(
+                            state.toBuilder().setZonePriority(priority).build()));
             updateClaim();
             updateSlowReason();
             publishSnapshot();

@@ -15,11 +15,14 @@ final class PreferredZones {
      */
     static List<Peer> selectPeers(List<Peer> peers) {
         var countsByPriority = new TreeMap<Integer, Long>(Comparator.reverseOrder());
-        countsByPriority.putAll(peers.stream().collect(Collectors.groupingBy(Peer::getZonePriority, Collectors.counting())));
+        countsByPriority.putAll(
+                peers.stream().collect(Collectors.groupingBy(Peer::getZonePriority, Collectors.counting())));
         long selectedCount = 0;
         for (var entry : countsByPriority.entrySet()) {
             if (2 * selectedCount >= entry.getValue())
-                return peers.stream().filter(peer -> peer.getZonePriority() > entry.getKey()).toList();
+                return peers.stream()
+                        .filter(peer -> peer.getZonePriority() > entry.getKey())
+                        .toList();
             selectedCount += entry.getValue();
         }
         return peers;

@@ -96,7 +96,8 @@ class CallDecoderTest {
                 .setGroupId(random.nextLong())
                 .setIsOverGatewayShare(random.nextBoolean())
                 .setDeadlineMillis(random.nextLong())
-                .setExtensionMillis(random.nextInt(10)).setTransitMillis(random.nextInt(10))
+                .setExtensionMillis(random.nextInt(10))
+                .setTransitMillis(random.nextInt(10))
                 .setIsFromOtherHistory(random.nextBoolean());
         var batch = EnqueueTasksRequest.newBuilder();
         boolean isBatch = random.nextBoolean();
@@ -133,7 +134,8 @@ class CallDecoderTest {
                 .setGroupId(call.groupId)
                 .setIsOverGatewayShare(call.isOverGatewayShare)
                 .setDeadlineMillis(call.deadlineMillis)
-                .setExtensionMillis(call.extensionMillis).setTransitMillis(call.transitMillis);
+                .setExtensionMillis(call.extensionMillis)
+                .setTransitMillis(call.transitMillis);
         var batch = EnqueueTasksRequest.newBuilder();
         for (NewTask task : call.tasks) {
             envelope.addQueueIds(task.queueId).addCallIds(task.callId);

@@ -156,7 +156,9 @@ class PlacementTest {
     void returnsShardsToTheFirstZoneInSteps() {
         List<Member> members = createMembersWithZonePriorities(2, 1);
         setState(members, 0, PlacementState.newBuilder().setZonePriority(2).setWithheldStepCount(12));
-        assertEquals(16, HashMultiset.create(Arrays.asList(assignShards(members, 64))).count(members.get(0)));
+        assertEquals(
+                16,
+                HashMultiset.create(Arrays.asList(assignShards(members, 64))).count(members.get(0)));
     }
 
     @Test

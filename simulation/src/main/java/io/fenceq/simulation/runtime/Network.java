@@ -1,10 +1,10 @@
 package io.fenceq.simulation.runtime;
 
-import io.fenceq.core.proto.GatewayFrame;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import java.util.ArrayDeque;
@@ -198,13 +198,17 @@ public final class Network {
         @SuppressWarnings("unchecked") // The ping has the class of the frame.
         void transmitParts(S frame) {
             for (int part = 1; part <= frame.getSerializedSize() / (bytesPerSecond / READS_PER_SECOND); part++) {
-                lastArrivalNanos = Math.max(lastArrivalNanos, scheduler.getTimeNanos()) + Scheduler.SECOND / READS_PER_SECOND;
+                lastArrivalNanos =
+                        Math.max(lastArrivalNanos, scheduler.getTimeNanos()) + Scheduler.SECOND / READS_PER_SECOND;
                 boolean isPing = frame instanceof GatewayFrame && part % READS_PER_SECOND == 0;
                 transmit(() -> {
                     Endpoint<R, S> receiver = requireNonNull(peer);
                     receiver.node.run(() -> {
-                        if (isPing) receiver.receive((S) GatewayFrame.newBuilder().setPing(true).build());
-                        else if (!receiver.isClosed) requireNonNull(receiver.listener).onBytesReceived();
+                        if (isPing)
+                            receiver.receive(
+                                    (S) GatewayFrame.newBuilder().setPing(true).build());
+                        else if (!receiver.isClosed)
+                            requireNonNull(receiver.listener).onBytesReceived();
                     });
                 });
             }

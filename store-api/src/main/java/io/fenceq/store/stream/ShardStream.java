@@ -2,6 +2,7 @@ package io.fenceq.store.stream;
 
 import io.fenceq.store.StoreLayout;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -34,6 +35,14 @@ public interface ShardStream extends AutoCloseable {
      * @param minLogIndex the index of the reader's position. Rows of an earlier state would undo commits that it has applied.
      */
     RowPage readRows(int shard, byte[] cursor, long minLogIndex) throws IOException, InterruptedException;
+
+    /** Like {@link #readRows} for the first page of each of {@code shards}, which are of one group. It may need fewer round trips. */
+    default List<RowPage> readFirstPages(List<Integer> shards, long minLogIndex)
+            throws IOException, InterruptedException {
+        List<RowPage> pages = new ArrayList<>();
+        for (int shard : shards) pages.add(readRows(shard, new byte[0], minLogIndex));
+        return pages;
+    }
 
     /**
      * Returns the next commits of the shards of {@code after}, from entries up to {@code maxLogIndex}.

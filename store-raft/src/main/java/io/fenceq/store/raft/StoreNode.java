@@ -1,12 +1,12 @@
 package io.fenceq.store.raft;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.consensus.PreferredLeaders;
 import io.fenceq.store.raft.consensus.SettingsMismatchException;
 import io.fenceq.store.raft.consensus.disk.Disk;
@@ -183,7 +183,8 @@ public final class StoreNode implements AutoCloseable {
                         + (options.replicaSet().count() == 1 ? "" : ", replicaSet=" + options.replicaSet()),
                 security,
                 options.isSingleReplica());
-        HealthMonitor health = addResource(new HealthMonitor(options.nodeName(), options.zone(), Integer.MAX_VALUE, security));
+        HealthMonitor health =
+                addResource(new HealthMonitor(options.nodeName(), options.zone(), Integer.MAX_VALUE, security));
         ConsensusHost<List<WriteResult>> consensus = addResource(new ConsensusHost<>(
                 consensusOptions, states, eventLoops, this::handleConsensusError, new TimedDisk(logDisk, nanos -> {
                     health.recordSync(nanos);

@@ -1,13 +1,13 @@
 package io.fenceq.store.raft;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
-import java.util.List;
 import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.StorageResources;
 import io.fenceq.transport.Addresses;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,7 +61,8 @@ public record StoreNodeOptions(
             throw new IllegalArgumentException("store nodes must have distinct addresses: " + addressByNodeName);
         }
         if (zone.isEmpty() && !leaderZones.names().isEmpty())
-            throw new IllegalArgumentException("the leader zones " + leaderZones.names() + " require this node's --zone");
+            throw new IllegalArgumentException(
+                    "the leader zones " + leaderZones.names() + " require this node's --zone");
         requireRange("shardCount", shardCount, ReplicaSet.IDENTITY_SHARD);
         if (groupCount != AUTOMATIC_GROUP_COUNT) requireRange("groupCount", groupCount, MAX_GROUP_COUNT);
         if (diskQuotaBytes < 0)

@@ -1,10 +1,5 @@
 package io.fenceq.store.raft;
 
-import io.fenceq.store.raft.rpc.Messages;
-import io.fenceq.store.raft.client.RaftShardStream;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.AfterEach;
-import java.io.IOException;
 import static io.fenceq.store.raft.StoreCluster.NODE_NAMES;
 import static io.fenceq.store.raft.StoreCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,14 +11,19 @@ import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.client.RaftShardStream;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.LoopbackPorts;
 import io.fenceq.transport.TransportSecurity;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The leader reaches its followers, but clients reach it late or not at all. */

@@ -1,6 +1,5 @@
 package io.fenceq.transport.health;
 
-import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.math.Quantiles;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -137,7 +137,8 @@ public final class SlownessDetector {
     }
 
     public HealthReport createReport() {
-        return new HealthReport(tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, zone, reportedValues);
+        return new HealthReport(
+                tickCount, isSlow, policy.isDrained(), isSaturated, reportedCores, zone, reportedValues);
     }
 
     public void recordCpuWait(long nanos) {

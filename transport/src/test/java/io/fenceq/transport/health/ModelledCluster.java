@@ -35,7 +35,9 @@ final class ModelledCluster {
         random = new SplittableRandom(seed);
         List<String> names =
                 IntStream.range(0, zoneNames.size()).mapToObj(Integer::toString).toList();
-        machines = names.stream().map(name -> new Machine(name, zoneNames.get(Integer.parseInt(name)), names)).toList();
+        machines = names.stream()
+                .map(name -> new Machine(name, zoneNames.get(Integer.parseInt(name)), names))
+                .toList();
     }
 
     void runSeconds(double seconds) {

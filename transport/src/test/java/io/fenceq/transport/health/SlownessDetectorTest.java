@@ -368,8 +368,8 @@ class SlownessDetectorTest {
 
     @Test
     void encodesReportWithAbsentSignals() {
-        var report =
-                new HealthReport(7, true, false, true, 2.5, "zone", Map.of(Signal.SLOW_DISK, 1.5, Signal.PACKET_LOSS, 0.0));
+        var report = new HealthReport(
+                7, true, false, true, 2.5, "zone", Map.of(Signal.SLOW_DISK, 1.5, Signal.PACKET_LOSS, 0.0));
 
         assertEquals(report, HealthReport.decode(report.encode(Unpooled.buffer())));
     }

@@ -184,7 +184,8 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     void checkDeadlines() {
         if (frameCheckCount >= 0) frameCheckCount++;
         long expiryNanos = router.context.getNanos() - getAnswerExtensionNanos();
-        List<Router.Subrequest> expiredSubrequests = findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos);
+        List<Router.Subrequest> expiredSubrequests =
+                findSubrequests(request -> request.getDeadlineNanos() <= expiryNanos);
         for (Router.Subrequest subrequest : expiredSubrequests) subrequestsById.remove(subrequest.request.getId());
         for (Router.Subrequest subrequest : expiredSubrequests) {
             subrequest.call.isInDoubt = true;

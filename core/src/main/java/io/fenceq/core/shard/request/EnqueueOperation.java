@@ -1,8 +1,8 @@
 package io.fenceq.core.shard.request;
 
-import static io.fenceq.core.common.Context.MILLISECOND;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.CALL_TIMEOUT_MILLIS;
+import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -161,7 +161,8 @@ final class EnqueueOperation extends RequestOperation {
     /** A later copy of a delayed request may have created a task whose key has expired by now. */
     private boolean checkTransitTime() {
         long nowMillis = shard.context.getNanos() / MILLISECOND;
-        long usedExtensionMillis = call.extensionMillis == 0 ? 0 : nowMillis - call.deadlineMillis + call.extensionMillis;
+        long usedExtensionMillis =
+                call.extensionMillis == 0 ? 0 : nowMillis - call.deadlineMillis + call.extensionMillis;
         long delayMillis = call.transitMillis + Math.max(0, usedExtensionMillis);
         for (Item item : items) {
             long retentionMillis = item.partition.getSettings().getTaskKeyRetentionMillis();

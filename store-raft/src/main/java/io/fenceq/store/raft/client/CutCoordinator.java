@@ -72,7 +72,8 @@ public final class CutCoordinator {
     private void setLeaders(List<GroupLeader> newLeaders) {
         List<AdminConnection> oldConnections = connections;
         connections = newLeaders.stream()
-                .map(leader -> new AdminConnection(eventLoop, security, leader.endpoint(), leader.clusterId(), nodeName))
+                .map(leader ->
+                        new AdminConnection(eventLoop, security, leader.endpoint(), leader.clusterId(), nodeName))
                 .toList();
         leaders = newLeaders;
         probeCount = 0;
@@ -116,6 +117,7 @@ public final class CutCoordinator {
                 })
                 .toList();
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
+                .thenApply(
+                        unused -> results.stream().map(CompletableFuture::join).toList());
     }
 }

@@ -1,8 +1,7 @@
 package io.fenceq.store.raft.client;
 
-import java.util.OptionalInt;
-import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.ReplicaStatus;
+import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;
 import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -132,11 +132,13 @@ final class LeaderRouter {
 
     /** All brokers use the list of one leader, so they agree while the nodes' options are being changed. */
     OptionalInt findZonePriority(String zone) {
-        String knownZone = !zone.isEmpty() ? zone : nodeByEndpoint.values().stream()
-                .filter(NodeConnection::isLocal)
-                .map(NodeConnection::getZone)
-                .max(String::compareTo)
-                .orElse("");
+        String knownZone = !zone.isEmpty()
+                ? zone
+                : nodeByEndpoint.values().stream()
+                        .filter(NodeConnection::isLocal)
+                        .map(NodeConnection::getZone)
+                        .max(String::compareTo)
+                        .orElse("");
         NodeConnection leader = getLeader(Messages.MEMBERSHIP_GROUP);
         return leader == null || knownZone.isEmpty() ? OptionalInt.empty() : leader.findZonePriority(knownZone);
     }

@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import java.util.OptionalInt;
 import io.fenceq.store.ClockSample;
 import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
@@ -17,6 +16,7 @@ import io.fenceq.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +119,9 @@ final class NodeConnection implements ConnectionListener {
     }
 
     OptionalInt findZonePriority(String zone) {
-        return state == null ? OptionalInt.empty() : OptionalInt.of(state.leaderZones().getPriority(zone));
+        return state == null
+                ? OptionalInt.empty()
+                : OptionalInt.of(state.leaderZones().getPriority(zone));
     }
 
     List<Integer> getPreferredGroups() {

@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.store.raft.rpc.GroupLeader;
-import io.fenceq.store.raft.rpc.Lists;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -12,6 +10,8 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
+import io.fenceq.store.raft.rpc.GroupLeader;
+import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.LoggedOperations;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.ReplicaSet;
@@ -92,12 +92,34 @@ public final class RaftShardStream implements ShardStream {
         NANOSECONDS.sleep(group.nextPageNanos - System.nanoTime());
         long startNanos = System.nanoTime();
         group.measureCommitLatency();
-        StreamChunk result = group.callLeader(
-                Messages.READ_ROWS,
-                body -> body.writeInt(shard).writeLong(minLogIndex).writeBytes(cursor),
-                StreamChunk::decode);
+        StreamChunk result = StoreAdmin.retryCall(TIMEOUT, () -> group.requestRows(shard, cursor, minLogIndex));
         long endNanos = System.nanoTime();
         group.nextPageNanos = endNanos + group.throttle.computePauseNanos(endNanos - startNanos);
+        return createPage(shard, result, minLogIndex);
+    }
+
+    /** The first request goes alone, because it may make the leader renew its snapshot. */
+    @Override
+    public List<RowPage> readFirstPages(List<Integer> shards, long minLogIndex)
+            throws IOException, InterruptedException {
+        byte[] cursor = {};
+        List<RowPage> pages = new ArrayList<>(List.of(readRows(shards.get(0), cursor, minLogIndex)));
+        List<CompletableFuture<StreamChunk>> results = shards.stream()
+                .skip(1)
+                .map(shard -> getGroup(shard).requestRows(shard, cursor, minLogIndex))
+                .toList();
+        for (CompletableFuture<StreamChunk> result : results) {
+            int shard = shards.get(pages.size());
+            try {
+                pages.add(createPage(shard, result.get(), minLogIndex));
+            } catch (ExecutionException timeout) {
+                pages.add(readRows(shard, cursor, minLogIndex));
+            }
+        }
+        return pages;
+    }
+
+    private RowPage createPage(int shard, StreamChunk result, long minLogIndex) throws StreamGapException {
         // The leader has taken this snapshot after a write of its own.
         if (result.index() < minLogIndex) {
             throw new StreamGapException("the reader is at log index " + minLogIndex + ", but the log of shard " + shard
@@ -105,7 +127,7 @@ public final class RaftShardStream implements ShardStream {
         }
         ExportChunk chunk = result.chunk();
         return new RowPage(
-                new LogPosition(group.logId, result.term(), result.index()),
+                new LogPosition(getGroup(shard).logId, result.term(), result.index()),
                 chunk.lease(),
                 chunk.rows(),
                 chunk.nextKey());
@@ -224,6 +246,13 @@ public final class RaftShardStream implements ShardStream {
             long startNanos = System.nanoTime();
             measurement = sendRequest(Messages.WRITE, body -> WriteCodec.encodeRequest(List.of(), body), body -> true)
                     .whenComplete((unused, failure) -> throttle.recordCommit(System.nanoTime() - startNanos));
+        }
+
+        CompletableFuture<StreamChunk> requestRows(int shard, byte[] cursor, long minLogIndex) {
+            return sendRequest(
+                    Messages.READ_ROWS,
+                    body -> body.writeInt(shard).writeLong(minLogIndex).writeBytes(cursor),
+                    StreamChunk::decode);
         }
 
         <T> T callLeader(byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder)

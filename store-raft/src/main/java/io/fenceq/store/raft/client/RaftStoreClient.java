@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.store.raft.rpc.GroupLeader;
-import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -16,6 +14,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.ReadCodec;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.GroupLeader;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Addresses;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import java.util.OptionalInt;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.LeaseRecord;
@@ -16,6 +15,7 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

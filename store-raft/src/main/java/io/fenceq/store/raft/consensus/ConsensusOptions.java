@@ -33,7 +33,16 @@ public record ConsensusOptions(
             int groupCount,
             String clusterSettings,
             TransportSecurity security) {
-        this(directory, nodeName, zone, LeaderZones.NONE, peers, groupCount, clusterSettings, security, /* isSingleReplica= */ false);
+        this(
+                directory,
+                nodeName,
+                zone,
+                LeaderZones.NONE,
+                peers,
+                groupCount,
+                clusterSettings,
+                security,
+                /* isSingleReplica= */ false);
     }
 
     public ConsensusOptions {

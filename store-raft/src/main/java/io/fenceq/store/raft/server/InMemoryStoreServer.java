@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.server;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,6 +12,7 @@ import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.memory.InMemoryState;
 import io.fenceq.store.raft.codec.ReadCodec;
 import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Messages;

@@ -1,7 +1,7 @@
 package io.fenceq.store.raft.server;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.StoreLayout;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.SnapshotExports;

@@ -1,10 +1,10 @@
 package io.fenceq.store.raft.server;
 
-import io.fenceq.store.raft.client.CutCoordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceq.store.WriteTimeouts;
+import io.fenceq.store.raft.client.CutCoordinator;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeState;

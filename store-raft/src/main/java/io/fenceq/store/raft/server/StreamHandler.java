@@ -1,16 +1,16 @@
 package io.fenceq.store.raft.server;
 
-import io.fenceq.store.raft.rpc.GroupLeader;
-import io.fenceq.store.raft.rpc.Lists;
-import io.fenceq.store.raft.client.CutCoordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.raft.client.CutCoordinator;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.CommittedLog;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.common.Positions;
+import io.fenceq.store.raft.rpc.GroupLeader;
+import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.LoggedOperations;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.StreamChunk;
@@ -85,13 +85,11 @@ final class StreamHandler implements AutoCloseable {
             case Messages.READ_COMMITS ->
                 AdminHandler.replyWhenDone(connection, requestId, readCommits(log, body), LoggedOperations::encode);
             case Messages.START_CUT ->
-                connection.send(Messages.startFrame(Messages.RESULT, requestId).writeLong(startCut(group, body.readLong())));
+                connection.send(
+                        Messages.startFrame(Messages.RESULT, requestId).writeLong(startCut(group, body.readLong())));
             case Messages.FINISH_CUT ->
                 AdminHandler.replyWhenDone(
-                        connection,
-                        requestId,
-                        finishCut(group, log, body.readLong()),
-                        StreamHandler::writePosition);
+                        connection, requestId, finishCut(group, log, body.readLong()), StreamHandler::writePosition);
             default -> throw new IllegalArgumentException("unknown request type " + type);
         }
     }

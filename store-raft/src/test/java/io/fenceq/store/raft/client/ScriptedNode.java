@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.StoreLayout;
@@ -11,6 +10,7 @@ import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.CommittedLog;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.ReplicatedLog;

@@ -1,10 +1,10 @@
 package io.fenceq.store.raft.rpc;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.Member;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.transport.Endpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -32,7 +32,7 @@ class ControlMessagePropertyTest {
                         List.of(new Endpoint("store-0", "127.0.0.1:3")),
                         List.of(1),
                         "zone",
- new LeaderZones(List.of("zone")),
+                        new LeaderZones(List.of("zone")),
                         "slow_disk"),
                 NodeState::encode,
                 NodeState::decode);

@@ -1,9 +1,5 @@
 package io.fenceq.store.raft.consensus.host;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.ArrayList;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import io.fenceq.store.raft.consensus.ConsensusProto.Position;
 import io.fenceq.store.raft.consensus.NodeNames;
@@ -16,8 +12,12 @@ import io.fenceq.store.raft.consensus.network.PeerNetwork;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import io.fenceq.store.raft.consensus.status.StatusPoller;
 import io.fenceq.store.raft.consensus.storage.GroupStorage;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,8 @@ final class LeaderPlacement {
     private final Leadership leadership;
 
     /** This replica's durable progress at the last ticks, newest first. */
-    private final List<Position> recentProgress = new ArrayList<>(Collections.nCopies(MAX_ROUND_TRIP_TICKS + 1, Positions.ZERO));
+    private final List<Position> recentProgress =
+            new ArrayList<>(Collections.nCopies(MAX_ROUND_TRIP_TICKS + 1, Positions.ZERO));
 
     private final Map<String, Long> stableTicksByCandidate = new HashMap<>();
     private Position followerProgressToReach = Positions.ZERO;

@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.consensus.host;
 
-import io.fenceq.store.raft.consensus.PreferredLeaders;
-import io.fenceq.store.raft.consensus.ConsensusOptions;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.entity.Task;
@@ -12,6 +10,7 @@ import com.google.protobuf.Message;
 import io.fenceq.store.raft.consensus.CatchUpStatus;
 import io.fenceq.store.raft.consensus.ChecksumReport;
 import io.fenceq.store.raft.consensus.CommittedLog;
+import io.fenceq.store.raft.consensus.ConsensusOptions;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumRequest;
@@ -19,6 +18,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.ChecksumResponse;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
+import io.fenceq.store.raft.consensus.PreferredLeaders;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ReplicatedLog;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
@@ -171,9 +171,10 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
 
     private void updatePreference() {
         ConsensusOptions options = context.options();
-        List<String> members = options.leaderZones().selectEqualMembers(options.zone(), getMembers(), network.getZones());
-        isPreferredInZone =
-                context.getNodeName().equals(PreferredLeaders.findLeader(context.group(), options.groupCount(), members));
+        List<String> members =
+                options.leaderZones().selectEqualMembers(options.zone(), getMembers(), network.getZones());
+        isPreferredInZone = context.getNodeName()
+                .equals(PreferredLeaders.findLeader(context.group(), options.groupCount(), members));
     }
 
     /** Returns whether this replica is the group's preferred leader among the members whose zones have its priority. */

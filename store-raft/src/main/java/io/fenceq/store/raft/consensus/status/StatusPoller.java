@@ -1,13 +1,13 @@
 package io.fenceq.store.raft.consensus.status;
 
-import io.fenceq.store.raft.consensus.common.Ticks;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus;
 import io.fenceq.store.raft.consensus.ConsensusProto.GroupStatus.Condition;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusRequest;
 import io.fenceq.store.raft.consensus.ConsensusProto.StatusResponse;
+import io.fenceq.store.raft.consensus.common.Ticks;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

@@ -47,7 +47,8 @@ class LeaderZonesTest {
             cluster.getReplica("a").host.initializeCluster();
             waitUntil("a or b leads", () -> !cluster.waitForLeader().equals("c"));
             long term = cluster.getReplica(cluster.waitForLeader()).getLog().getTerm();
-            assertNever("the leader changes", () -> cluster.getReplica("c").getLog().getTerm() > term);
+            assertNever(
+                    "the leader changes", () -> cluster.getReplica("c").getLog().getTerm() > term);
         }
     }
 
@@ -57,7 +58,8 @@ class LeaderZonesTest {
         assertThrows(IllegalArgumentException.class, () -> new LeaderZones(List.of("a", "")));
     }
 
-    private static void startReplicas(TestCluster cluster, List<String> names, String... leaderZones) throws IOException {
+    private static void startReplicas(TestCluster cluster, List<String> names, String... leaderZones)
+            throws IOException {
         cluster.leaderZones = new LeaderZones(List.of(leaderZones));
         for (String name : names) {
             cluster.zoneByName.put(name, name.substring(0, 1));
@@ -66,7 +68,12 @@ class LeaderZonesTest {
     }
 
     private static void waitForLeaders(TestCluster cluster, String... namesByGroup) {
-        waitUntil("the leaders are " + List.of(namesByGroup), () -> IntStream.range(0, namesByGroup.length)
-                .allMatch(group -> cluster.getReplica(namesByGroup[group]).host.getLog(group).isLeader()));
+        waitUntil(
+                "the leaders are " + List.of(namesByGroup),
+                () -> IntStream.range(0, namesByGroup.length)
+                        .allMatch(group -> cluster.getReplica(namesByGroup[group])
+                                .host
+                                .getLog(group)
+                                .isLeader()));
     }
 }

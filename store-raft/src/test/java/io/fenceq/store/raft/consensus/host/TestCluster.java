@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.consensus.host;
 
-import io.fenceq.store.raft.consensus.LeaderZones;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -10,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.raft.ClientFilterProxy;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
+import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
 import io.fenceq.store.raft.consensus.common.IoAction;
@@ -155,7 +155,7 @@ final class TestCluster implements AutoCloseable {
                 groupCount,
                 "settings",
                 TransportSecurity.PLAINTEXT,
- /* isSingleReplica= */ false);
+                /* isSingleReplica= */ false);
         TestReplica replica =
                 new TestReplica(options, getDataDirectory(name).resolve("state"), beforeSync, compressesAlways);
         replicasByName.put(name, replica);

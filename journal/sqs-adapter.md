@@ -89,11 +89,12 @@ LocalStack's `test_purge_queue_clears_fifo_deduplication_cache`, which has no re
 |---|---|
 | End all earlier windows of the partition | No: the late repeat of a message that was already paid would be delivered again. |
 | End a window when the purge cancels its task | No: a task does not store its deduplication ID, and a send during a long purge would still be lost. |
-| Store the purge's snapshot ID in one row per partition, and read the task of an earlier window | Chosen. A cancelled task's window has ended, a completed task's has not, and a task that the purge has yet to reach gives `UNAVAILABLE`. |
+| Store the purge's snapshot ID in one row per partition, and read the task of an earlier window | Chosen. A purged task's window has ended, another finished task's has not, and a task that the purge has yet to reach gives `UNAVAILABLE`. |
 
 An enqueue with a deduplication ID reads that row together with its other rows; the cost was not measured. After an abandoned
 purge, a repeat of a message that remains gets `UNAVAILABLE` until that message is finished or its window ends. The simulation's
-`DeduplicationWindows` now permits a second task after a purge request, if the first is cancelled or its key has expired.
+`DeduplicationWindows` permits a second task only if a purge selected the first. An earlier rule exempted every cancelled task of a purged queue, and so hid
+that a purge also ended the windows of tasks that an operator had cancelled before. A task now records that a purge cancelled it.
 
 ## Order in a batch with an invalid entry
 

@@ -13,6 +13,7 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -300,6 +301,25 @@ class DeduplicationWindowTest {
         broker.call(PURGE + "}");
 
         assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    @Test
+    void keepsTheWindowOfATaskThatWasCancelledBeforeAPurge() {
+        enqueueTask("first");
+        broker.call("repair_task {queue: 'q' task_key: 'first' action: CANCEL successors: RELEASE_SUCCESSORS}");
+        assertEquals(TaskState.CANCELLED, broker.getTask("q", "first").getState());
+        broker.call(PURGE + "}");
+
+        assertTrue(enqueueTask("repeat").getDuplicate());
+    }
+
+    @Test
+    void endsTheWindowOfATaskThatAnEarlierPurgeCancelled() {
+        enqueueTask("first");
+        broker.call(PURGE + "}");
+        broker.call(PURGE + "}");
+
+        assertFalse(enqueueTask("corrected").getDuplicate());
     }
 
     @Test

@@ -14,7 +14,7 @@ import io.fenceq.simulation.check.Violation;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import org.junit.jupiter.api.Test;
 
-/** Plants a defect, a broker that cancels a lease unasked, and expects that no purge of its queue excuses it. */
+/** Plants defects, a broker that cancels a lease or ends a window unasked, and expects that no purge of the queue excuses them. */
 class PurgeCheckerScenarioTest {
     private final Scenario scenario = new Scenario(1);
 
@@ -38,6 +38,33 @@ class PurgeCheckerScenarioTest {
         assertCancellationOfNewLeaseIsViolation();
     }
 
+    @Test
+    void detectsTheEndOfAWindowThatNoPurgeSelected() {
+        assertEquals("", purgePage(""));
+        assertTrue(scenario.call(scenario.getOwner(), createDeduplicatedEnqueue("first"))
+                .hasEnqueueTask());
+        Request.Builder purge = createPurge("");
+        purge.getRepairTasksBuilder().setRequestId("unobserved").clearPageSize();
+        submitUnobserved(purge);
+        scenario.runUntil(() -> scenario.getRecord("first").getState() == TaskState.CANCELLED);
+
+        Violation violation = assertThrows(
+                Violation.class, () -> scenario.call(scenario.getOwner(), createDeduplicatedEnqueue("second")));
+        assertTrue(violation.getMessage().contains("within the deduplication window"), violation::toString);
+    }
+
+    private static Request.Builder createDeduplicatedEnqueue(String taskKey) {
+        Request.Builder enqueue = Scenario.createEnqueue("account", taskKey);
+        enqueue.getEnqueueTaskBuilder().getDeduplicationBuilder().setId("id").setWindowMillis(300_000);
+        return enqueue;
+    }
+
+    /** The checkers do not observe a request that is passed to a gateway directly. */
+    private void submitUnobserved(Request.Builder request) {
+        SimulatedBroker owner = scenario.getOwner();
+        owner.getNode().run(() -> owner.drawGateway().submit(Principal.ANONYMOUS, request.build(), response -> {}));
+    }
+
     private void leaseNewTask(String taskKey) {
         scenario.enqueueTask(taskKey, taskKey);
         assertEquals(taskKey, scenario.leaseTask().getTaskKey());
@@ -45,6 +72,12 @@ class PurgeCheckerScenarioTest {
 
     /** Returns the next page token. */
     private String purgePage(String pageToken) {
+        return scenario.call(scenario.getOwner(), createPurge(pageToken))
+                .getRepairTasks()
+                .getNextPageToken();
+    }
+
+    private static Request.Builder createPurge(String pageToken) {
         Request.Builder purge = Request.newBuilder();
         purge.getRepairTasksBuilder()
                 .setQueue(Scenario.QUEUE)
@@ -54,7 +87,7 @@ class PurgeCheckerScenarioTest {
                 .setSuccessors(SuccessorAction.RELEASE_SUCCESSORS)
                 .setPageSize(1)
                 .setPageToken(pageToken);
-        return scenario.call(scenario.getOwner(), purge).getRepairTasks().getNextPageToken();
+        return purge;
     }
 
     private void assertCancellationOfNewLeaseIsViolation() {
@@ -67,10 +100,7 @@ class PurgeCheckerScenarioTest {
                 .setAction(RepairAction.CANCEL)
                 .setSuccessors(SuccessorAction.RELEASE_SUCCESSORS)
                 .setAllowLeased(true);
-        SimulatedBroker owner = scenario.getOwner();
-        // The checkers do not observe a request that is passed to a gateway directly.
-        owner.getNode()
-                .run(() -> owner.drawGateway().submit(Principal.ANONYMOUS, cancellation.build(), response -> {}));
+        submitUnobserved(cancellation);
 
         Violation violation = assertThrows(Violation.class, () -> scenario.scheduler.runFor(SECOND));
         assertTrue(violation.getMessage().contains("ended before its deadline"), violation::toString);

@@ -59,6 +59,7 @@ public final class MutableTaskRecord {
     public long sharedDelayStartMillis;
     public int unconfirmedAttemptCount;
     public boolean isUnconfirmed;
+    public boolean isPurged;
     public final EventHistory history = new EventHistory();
 
     public MutableTaskRecord() {}
@@ -96,6 +97,7 @@ public final class MutableTaskRecord {
         sharedDelayStartMillis = record.getSharedDelayStartMillis();
         unconfirmedAttemptCount = record.getUnconfirmedAttemptCount();
         isUnconfirmed = record.getIsUnconfirmed();
+        isPurged = record.getIsPurged();
         record.getHistoryList().forEach(history::addEvent);
     }
 
@@ -199,6 +201,7 @@ public final class MutableTaskRecord {
         output.writeVarint(TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);
         output.writeVarint(TaskRecord.UNCONFIRMED_ATTEMPT_COUNT_FIELD_NUMBER, unconfirmedAttemptCount);
         if (isUnconfirmed) output.writeBool(TaskRecord.IS_UNCONFIRMED_FIELD_NUMBER, true);
+        if (isPurged) output.writeBool(TaskRecord.IS_PURGED_FIELD_NUMBER, true);
         output.writeFixed32(TaskRecord.ENQUEUE_CALL_ID_PREFIX_FIELD_NUMBER, enqueueCallIdPrefix);
         output.writeVarint(TaskRecord.FIRST_TASK_ID_FIELD_NUMBER, firstTaskId);
         for (int i = 0; i < extensionIds.size(); i++)

@@ -11,16 +11,14 @@ import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * A deduplication ID yields one task per window and partition, and discards no task after the window. A purge ends the
- * window of a task that is cancelled, or whose key has expired.
+ * window of a task that it has selected, once that task is cancelled or its key has expired.
  */
 final class DeduplicationWindows implements Invariant {
     /** Covers the rounding of two clocks to milliseconds. */
@@ -35,7 +33,7 @@ final class DeduplicationWindows implements Invariant {
     private final Scheduler scheduler;
     private final BooleanSupplier areClocksAccurate;
     private final Map<String, Long> firstRequestMillisByTaskKey = new HashMap<>();
-    private final Set<String> purgedQueues = new HashSet<>();
+    private final PurgeSelections purgeSelections = new PurgeSelections();
     private final Map<Scope, CommittedTask> latestTasksByScope = new HashMap<>();
     private final Map<CommittedTask, WindowEnd> windowEndsByTask = new HashMap<>();
 
@@ -47,6 +45,7 @@ final class DeduplicationWindows implements Invariant {
 
     @Override
     public void checkCommit(AppliedCommit commit) {
+        purgeSelections.observeCommit(commit);
         commit.changes().stream()
                 .filter(change -> change.isNew() && change.task().request.hasDeduplication())
                 .map(AppliedCommit.TaskChange::task)
@@ -64,7 +63,7 @@ final class DeduplicationWindows implements Invariant {
                         task.request.getDeduplication().getId()),
                 task);
         if (previous == null || !areClocksAccurate.getAsBoolean()) return;
-        if (purgedQueues.contains(task.request.getQueue())
+        if (purgeSelections.includesTask(previous)
                 && (previous.record.getState() == TaskState.CANCELLED || previous.isExpired())) return;
         long earliestEndMillis = requireNonNull(firstRequestMillisByTaskKey.get(previous.taskKey))
                 + previous.request.getDeduplication().getWindowMillis();
@@ -77,8 +76,7 @@ final class DeduplicationWindows implements Invariant {
 
     @Override
     public Consumer<Response> observeRequest(Request request) {
-        if (request.getRepairTasks().getAllStates())
-            purgedQueues.add(request.getRepairTasks().getQueue());
+        if (request.getRepairTasks().getAllStates()) return purgeSelections.observePurge(request.getRepairTasks());
         List<EnqueueTaskRequest> enqueues = CommittedState.getEnqueues(request);
         if (enqueues.isEmpty()) return ANY_RESPONSE;
         long requestMillis = getTimeMillis();

@@ -6,12 +6,12 @@ import io.fenceq.core.proto.TaskSelection;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.row.DeduplicationRow;
 import io.fenceq.core.shard.row.TaskRow;
-import io.fenceq.protocol.v1.TaskState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a partition's latest purge means for its deduplication windows. The window of a cancelled task ends, because
- * nothing would stand for a discarded enqueue. That of a completed task stays open, because an enqueue would repeat it.
+ * Decides what a partition's latest purge means for its deduplication windows. The window of a purged task ends, because
+ * nothing would stand for a discarded enqueue. That of a task that was completed or cancelled otherwise stays open, because an
+ * enqueue would repeat it.
  */
 final class PurgedWindows {
     private final Operation operation;
@@ -39,13 +39,13 @@ final class PurgedWindows {
                 : null;
     }
 
-    /** A task whose key has expired counts as cancelled: a repeat is permitted, and a loss is not. */
+    /** A task whose key has expired counts as purged: a repeat is permitted, and a loss is not. */
     boolean isEndedByPurge(DeduplicationRow window) {
         TaskRow task = requireTask(window);
         return task != null
                 && (!task.exists()
                         || task.record.getFirstTaskId() != window.record.getTaskId()
-                        || task.getState() == TaskState.CANCELLED);
+                        || task.record.isPurged);
     }
 
     /** Returns whether the purge has selected the task of {@code window}, and has not reached it yet. */

@@ -160,6 +160,7 @@ final class RepairOperation extends TaskKeyOperation {
         boolean canCancel = includesSuccessors ? cancelSuccessors(task) : shard.lifecycle.requireKeyRelease(this, task);
         if (!canCancel) return false;
         if (cancellation != null) cancellation.openWindow(task, CANCELLATION_WINDOW_MILLIS);
+        task.record.isPurged = request.hasSelection() && !request.getSelection().hasState();
         shard.lifecycle.cancelTask(task, repair.getReason(), request.getCaller().getName());
         return true;
     }

@@ -227,13 +227,27 @@ class RestoredScheduleTest {
         assertEquals(List.of("refund"), broker.drainTasks());
     }
 
-    @Test
-    void joinAfterTheEndOfTheReplayAndARecovery() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinAfterTheEndOfTheReplayAndARecovery(boolean isEndLostInCatalog) {
+        List<WriteOperation> snapshot = broker.takeSnapshot();
         broker.call("end_replay {}");
-        broker.restoreShards(broker.takeSnapshot(), shard -> shard == Context.CATALOG_SHARD);
+        broker.restoreShards(
+                isEndLostInCatalog ? snapshot : broker.takeSnapshot(), shard -> shard == Context.CATALOG_SHARD);
         scheduleRefundInNewGroup();
 
         assertEquals(List.of("refund"), broker.drainTasks());
+    }
+
+    @Test
+    void awaitTheReplayOfALaterRestoreAfterARecovery() {
+        broker.call("end_replay {}");
+        backUpAndRestore();
+        broker.restoreShards(broker.takeSnapshot(), shard -> shard == Context.CATALOG_SHARD);
+        scheduleRefundInNewGroup();
+        broker.advanceMillis(3_000);
+
+        assertEquals(TaskState.SCHEDULED, broker.getTask("refunds", "refund").getState());
     }
 
     @Test

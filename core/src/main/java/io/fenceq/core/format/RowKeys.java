@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * change/{digest}                    DeduplicationRecord of an ordering key's latest cancellation; the digest is the key's
  * tombstone/{queueId}                QueueDescriptor of a deleted partition
  * bucket/{queueId}                   BucketRecord of a rate limit, in the shard of the first partition
- * catalog                            CatalogRecord
+ * catalog                            CatalogRecord; in other shards, only the ID of a replay that has ended
  * queueName/{name}                   QueueDescriptor
  * groupName/{name}                   GroupRecord
  * rateLimitName/{name}               RateLimitRecord

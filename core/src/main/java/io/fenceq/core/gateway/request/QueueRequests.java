@@ -14,6 +14,7 @@ import io.fenceq.core.proto.LookUpQueue;
 import io.fenceq.core.proto.PartitionStatus;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Changes;
 import io.fenceq.protocol.v1.DeleteQueueResponse;
 import io.fenceq.protocol.v1.EndReplayResponse;
@@ -24,8 +25,11 @@ import io.fenceq.protocol.v1.Queue;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.TaskCounts;
+import io.fenceq.store.StoreLayout;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Creates, describes, updates, deletes and lists queues. */
@@ -62,7 +66,7 @@ public final class QueueRequests {
 
     public void endReplay(Call call, Request request) {
         if (!request.getEndReplay().hasQueue()) {
-            routeToCatalog(call, request);
+            router.send(call, createCatalogRequest(call, request), response -> copyReplayEnd(call, response));
             return;
         }
         String name = request.getEndReplay().getQueue();
@@ -74,6 +78,22 @@ public final class QueueRequests {
                         .setEndReplay(EndReplayResponse.newBuilder()
                                 .setPaused(queue.getSettings().getPaused()))),
                 () -> QueueDirectory.failNotFound(call, name));
+    }
+
+    /** The shards of a store group lose commits together, so one shard of each group gets a copy. */
+    private void copyReplayEnd(Call call, ShardResponse ending) {
+        StoreLayout layout = router.context.layout;
+        Map<Integer, Integer> shardsByStoreGroup = new TreeMap<>();
+        for (int shard = 0; shard < layout.getShardCount(); shard++) {
+            if (shard != Context.CATALOG_SHARD) shardsByStoreGroup.putIfAbsent(layout.getGroup(shard), shard);
+        }
+        Subrequests.<Integer, ShardResponse>runAll(
+                ending.getEndedReplayId() == 0 ? List.of() : List.copyOf(shardsByStoreGroup.values()),
+                (shard, onResponse) -> router.send(
+                        call,
+                        ShardRequest.newBuilder().setShard(shard).setEndedReplayId(ending.getEndedReplayId()),
+                        onResponse),
+                responses -> call.reply(ending.getResponse()));
     }
 
     public void getQueue(Call call, GetQueueRequest request) {

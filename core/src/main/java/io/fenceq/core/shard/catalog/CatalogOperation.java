@@ -233,7 +233,9 @@ public final class CatalogOperation extends RequestOperation {
             ReplayRecords.endReplay(catalog);
             row.setValue(catalog.build());
         }
-        replyAfterCommit(Response.newBuilder().setEndReplay(EndReplayResponse.getDefaultInstance()));
+        replyAfterCommit(ShardResponse.newBuilder()
+                .setEndedReplayId(stored == null ? 0 : stored.getReplayId())
+                .setResponse(Response.newBuilder().setEndReplay(EndReplayResponse.getDefaultInstance())));
     }
 
     private void beginDeletion(String name) {

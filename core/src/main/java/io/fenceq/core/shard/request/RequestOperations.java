@@ -9,6 +9,7 @@ import io.fenceq.core.shard.catalog.GroupAccessOperation;
 import io.fenceq.core.shard.catalog.LabelMigrationOperation;
 import io.fenceq.core.shard.catalog.PermitOperation;
 import io.fenceq.core.shard.catalog.RateLimitOperation;
+import io.fenceq.core.shard.catalog.ReplayEndOperation;
 
 /** Maps each kind of request to its operation. */
 public final class RequestOperations {
@@ -28,6 +29,7 @@ public final class RequestOperations {
         if (request.getScanTasks().getIsCountOnly()) return new CountPartitionsOperation(shard, call);
         if (request.hasScanTasks()) return new ScanTasksOperation(shard, call);
         if (request.hasFinishLabelMigration()) return new LabelMigrationOperation(shard, call);
+        if (request.hasEndedReplayId()) return new ReplayEndOperation(shard, call);
         if (request.hasRequestPermits()) return new PermitOperation(shard, call);
         return switch (request.getRequest().getOperationCase()) {
             case SEARCH_TASKS -> new SearchOperation(shard, call);

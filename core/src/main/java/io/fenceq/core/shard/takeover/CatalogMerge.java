@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.takeover;
 
+import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
@@ -8,8 +9,10 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
@@ -48,12 +51,17 @@ public final class CatalogMerge {
     private final Map<String, QueueCopy> latestCopiesByName = new TreeMap<>();
     private final Map<String, Long> storedQueueIdsByName = new TreeMap<>();
     private final Map<String, GroupRecord> storedGroupsByName = new TreeMap<>();
+    private final Set<Long> endedReplayIds = new HashSet<>();
     private CatalogRecord storedCatalog = CatalogRecord.getDefaultInstance();
 
     /** Ignores a row that says nothing about queues. */
     public void addRow(int shard, byte[] key, byte[] value) {
         switch (key[0]) {
-            case RowKeys.CATALOG -> storedCatalog = RowValues.parseValue(CatalogRecord.parser(), value);
+            case RowKeys.CATALOG -> {
+                CatalogRecord record = RowValues.parseValue(CatalogRecord.parser(), value);
+                if (shard == Context.CATALOG_SHARD) storedCatalog = record;
+                else endedReplayIds.add(record.getReplayId());
+            }
             case RowKeys.GROUP_NAME -> {
                 GroupRecord group = RowValues.parseValue(GroupRecord.parser(), value);
                 storedGroupsByName.put(group.getName(), group);
@@ -83,6 +91,11 @@ public final class CatalogMerge {
 
     CatalogRecord getStoredCatalog() {
         return storedCatalog;
+    }
+
+    /** Returns whether another shard has recorded the end of the catalog's replay. */
+    boolean hasReplayEnded() {
+        return endedReplayIds.contains(storedCatalog.getReplayId());
     }
 
     Iterable<String> getStoredQueueNames() {

@@ -230,7 +230,7 @@ final class CatalogReconciler {
                 onEnd);
     }
 
-    /** Starts the replay after a restore. After a recovery, applies the resumes that only partitions have kept. */
+    /** Starts the replay after a restore. After a recovery, applies the resumes and the end that only other shards have kept. */
     private CatalogRecord.Builder rebuildReplay(CatalogRecord stored) {
         List<QueueCopy> queues = merge.listQueues().stream()
                 .filter(queue -> !queue.isCreatedDuringReplay())
@@ -238,8 +238,9 @@ final class CatalogReconciler {
         CatalogRecord.Builder catalog = stored.toBuilder().clearIsRestored();
         if (stored.getIsRestored()) {
             catalog.setAwaitsPausedQueues(queues.stream().allMatch(QueueCopy::wasPausedInBackup))
-                    .setAwaitsEndRequest(queues.isEmpty());
-        } else if (!ReplayRecords.mayBeRunning(stored)) {
+                    .setAwaitsEndRequest(queues.isEmpty())
+                    .setReplayId(shard.tenure.allocateTaskId());
+        } else if (!ReplayRecords.mayBeRunning(stored) || merge.hasReplayEnded()) {
             ReplayRecords.endReplay(catalog);
             return catalog;
         }

@@ -396,10 +396,15 @@ class StoreNodeTest {
             CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
             cluster.clientLoop.execute(() -> store.write(0, List.of(acquisition), results::complete));
             assertEquals(List.of(WriteResult.UNKNOWN), results.join());
+            assertFalse(cluster.clientLoop.submit(store::isWritable).get());
 
             for (String address : cluster.getAddresses()) admin.setRecoveryLock(address, false, TIMEOUT);
             assertInstanceOf(
                     WriteResult.Acquired.class, new BlockingStore(store, cluster.clientLoop).write(acquisition));
+            BlockingStore.retryUntil(
+                    () -> CompletableFuture.supplyAsync(store::isWritable, cluster.clientLoop)
+                            .join(),
+                    isWritable -> isWritable);
         }
     }
 

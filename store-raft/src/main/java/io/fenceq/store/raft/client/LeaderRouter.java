@@ -82,6 +82,14 @@ final class LeaderRouter {
     }
 
     /** One full follower does not stop a group, but a full leader or majority soon will. */
+    /** Returns whether the leader of any group refuses requests until a recovery has finished. */
+    boolean isAnyLeaderRecoveryLocked() {
+        for (Leader leader : leaderByGroup) {
+            if (leader != null && leader.node().isRecoveryLocked()) return true;
+        }
+        return false;
+    }
+
     boolean isSpaceLow(int group) {
         NodeConnection leader = getLeader(group);
         if (leader != null && leader.isSpaceLow()) return true;

@@ -136,6 +136,10 @@ final class NodeConnection implements ConnectionListener {
         return state != null && state.isSpaceLow();
     }
 
+    boolean isRecoveryLocked() {
+        return state != null && state.isRecoveryLocked();
+    }
+
     /** Returns the replicas that this node knows of, or none while it is disconnected. */
     List<Endpoint> getReplicas() {
         return state == null ? List.of() : state.replicas();

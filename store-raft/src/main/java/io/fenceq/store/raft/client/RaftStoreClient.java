@@ -175,6 +175,11 @@ public final class RaftStoreClient implements Store {
     }
 
     @Override
+    public boolean isWritable() {
+        return !router.isAnyLeaderRecoveryLocked();
+    }
+
+    @Override
     public long getWallMillis(int group) {
         return router.getMaxWallMillis();
     }

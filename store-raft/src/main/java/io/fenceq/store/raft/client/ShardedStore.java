@@ -104,6 +104,12 @@ final class ShardedStore implements Store {
         return sets.get(group / groupsPerSet).isSpaceLow(group % groupsPerSet);
     }
 
+    /** One set's recovery must not take the brokers out of service for the shards of the others. */
+    @Override
+    public boolean isWritable() {
+        return sets.stream().anyMatch(Store::isWritable);
+    }
+
     @Override
     public long getWallMillis(int group) {
         return sets.get(group / groupsPerSet).getWallMillis(group % groupsPerSet);

@@ -10,6 +10,7 @@ import java.util.List;
  * What a client needs to route requests.
  *
  * @param leaderTermByGroup for each group, the term in which the node leads it, or {@link #NOT_LEADER}
+ * @param isRecoveryLocked whether the node refuses reads and writes until a recovery has finished
  * @param replicas every replica that this node knows of
  * @param preferredGroups the groups that the node leads whenever it is healthy and no earlier leader zone is
  * @param zone empty if the node has none
@@ -18,6 +19,7 @@ import java.util.List;
 public record NodeState(
         List<Long> leaderTermByGroup,
         boolean isSpaceLow,
+        boolean isRecoveryLocked,
         List<Endpoint> replicas,
         List<Integer> preferredGroups,
         String zone,
@@ -26,7 +28,9 @@ public record NodeState(
     public static final long NOT_LEADER = 0;
 
     public ByteBuf encode(ByteBuf output) {
-        Lists.writeList(output, leaderTermByGroup, output::writeLong).writeBoolean(isSpaceLow);
+        Lists.writeList(output, leaderTermByGroup, output::writeLong)
+                .writeBoolean(isSpaceLow)
+                .writeBoolean(isRecoveryLocked);
         Lists.writeEndpoints(output, replicas);
         Frames.writeString(Lists.writeList(output, preferredGroups, output::writeInt), zone);
         Lists.writeStrings(output, leaderZones.names());
@@ -36,6 +40,7 @@ public record NodeState(
     public static NodeState decode(ByteBuf input) {
         return new NodeState(
                 Lists.readList(input, input::readLong),
+                input.readBoolean(),
                 input.readBoolean(),
                 Lists.readEndpoints(input),
                 Lists.readList(input, input::readInt),

@@ -102,6 +102,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
         return new NodeState(
                 groups.stream().map(GroupReplica::getLeaderTerm).toList(),
                 isSpaceLow,
+                host.isRecoveryLocked(),
                 host.getReplicas(),
                 host.getPreferredGroups(),
                 host.getZone(),

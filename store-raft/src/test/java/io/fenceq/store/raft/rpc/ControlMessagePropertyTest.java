@@ -29,6 +29,7 @@ class ControlMessagePropertyTest {
                 new NodeState(
                         List.of(1L, 2L),
                         true,
+                        false,
                         List.of(new Endpoint("store-0", "127.0.0.1:3")),
                         List.of(1),
                         "zone",

@@ -367,7 +367,7 @@ public final class Recovery {
         VoteState votes = getVotes();
         if (survey.isMajorityLost()) {
             votes.abstainThroughTerm(Math.max(survey.maxTerm(), deriveTermFromClock()));
-            votes.raiseRecoveryTerm(votes.getTerm());
+            votes.recordRecovery();
         } else {
             votes.abstainThroughTerm(survey.maxTerm());
         }
@@ -384,6 +384,9 @@ public final class Recovery {
         // A Raft message can have raised the vote's term, and a damaged log names no members.
         long dataTerm =
                 Math.max(own.getLastEntry().getTerm(), own.getStateEntry().getTerm());
+        // A replica that took part in the recovery can have restarted before it got an entry of a later term.
+        if (storage.findVotes() != null)
+            dataTerm = Math.max(dataTerm, getVotes().getSurveyedTerm());
         boolean isDiskObsolete =
                 own.getLastEntry().getIndex() + own.getStateEntry().getIndex() > 0
                         && detector.predatesRecovery(dataTerm, survey.members());

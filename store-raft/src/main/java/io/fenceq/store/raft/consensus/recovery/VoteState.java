@@ -59,7 +59,8 @@ public final class VoteState {
 
     /** Also records that the replica has lost entries, so that an empty log does not look like a new group. */
     public void markAsSuspect() throws IOException {
-        updateVote(builder -> builder.setIsIntact(false).clearIsCopy().setKnowsOfEntries(true));
+        updateVote(builder ->
+                builder.setIsIntact(false).clearIsCopy().clearSurveyedTerm().setKnowsOfEntries(true));
     }
 
     public void setCheckpointIndex(long index) throws IOException {
@@ -69,6 +70,17 @@ public final class VoteState {
 
     void raiseRecoveryTerm(long term) throws IOException {
         if (term > vote.getRecoveryTerm()) updateVote(builder -> builder.setRecoveryTerm(term));
+    }
+
+    /** Records that the group continues after a loss from the current term, with this replica's files. */
+    void recordRecovery() throws IOException {
+        updateVote(builder -> builder.setRecoveryTerm(Math.max(builder.getRecoveryTerm(), builder.getTerm()))
+                .setSurveyedTerm(builder.getTerm()));
+    }
+
+    /** Returns the term of the latest {@link #recordRecovery}, or 0 if the files have been copied or rolled back since. */
+    long getSurveyedTerm() {
+        return vote.getSurveyedTerm();
     }
 
     Position getLostProgress() {
@@ -85,8 +97,9 @@ public final class VoteState {
 
     /** Makes the replica suspect. A copy of a replica that was not intact holds no more than its original. */
     public void markAsCopy() throws IOException {
-        updateVote(builder ->
-                builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy()).setIsIntact(false));
+        updateVote(builder -> builder.setIsCopy(builder.getIsIntact() || builder.getIsCopy())
+                .setIsIntact(false)
+                .clearSurveyedTerm());
     }
 
     /** Raises the term to {@code term}, and rules out a vote in it, which the replica may have cast and forgotten. */

@@ -20,30 +20,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races that random faults rarely produce. Replica a has lost its disk, and each test scripts its peers' answers. */
 final class RecoveryRaceTest implements PeerLinks {
     private final Map<String, Consumer<Message>> callbacksByPeer = new HashMap<>();
     private final ModelDisk disk = new ModelDisk("a");
-    private final Generations generations = new Generations(disk.generations, (record, onSaved) -> onSaved.run());
-    private final StatusPoller poller = new StatusPoller(this, peer -> StatusRequest.getDefaultInstance(), () -> {});
+    private Generations generations = createGenerations();
+    private StatusPoller poller = createPoller();
     private Recovery recovery = createRecovery();
     private List<String> members = List.of("a", "b", "c");
     private boolean isAdmitted;
-
-    /** The peers can then report the new generation from their first answer on, so no test waits in {@code FENCING}. */
-    @BeforeEach
-    void supersedeEarlierDisks() {
-        generations.supersedeEarlierDisks(0);
-    }
 
     @Test
     void theSecondRoundFindsAnEntryThatMovedDuringTheFirst() throws IOException {
         answerPoll(createStatus(10), "b", "c");
         answerPoll(createStatus(10), "b", "c"); // This answer of b is to a request of the first round.
-        assertFalse(isAdmitted);
+        assertEquals(RecoveryState.SECOND_SURVEY, recovery.getState());
+        answerPoll(createStatus(11), "b");
+        assertAwaitsFencing();
+        answerPoll(createStatus(10), "c");
+        assertAwaitsFencing();
         answerPoll(createStatus(11), "b");
         assertTrue(isAdmitted);
         assertFalse(recovery.canVoteFor(Positions.of(4, 10)));
@@ -53,6 +52,7 @@ final class RecoveryRaceTest implements PeerLinks {
     @Test
     void neverVotesAgainInATermOfItsLostDisk() throws IOException {
         answerPoll(createStatus(10), "b", "c", "b", "c", "b");
+        completeFencing(createStatus(10), "b", "c");
         assertEquals(4, disk.votes.getTerm());
         assertEquals("a", disk.votes.getVotedFor());
     }
@@ -132,9 +132,12 @@ final class RecoveryRaceTest implements PeerLinks {
     void waitsForTheLeaderAndSkipsATermWhileOneOfFiveIsSilent() throws IOException {
         members = List.of("a", "b", "c", "d", "e");
         answerPoll(createStatus(10), "b", "c", "d", "b", "c", "d");
-        assertFalse(isAdmitted);
+        assertEquals(RecoveryState.FIRST_SURVEY, recovery.getState());
         answerPoll(createStatus(10).setIsLeader(true), "d", "d", "d");
         answerPoll(createStatus(10), "b", "c", "b", "c");
+        assertAwaitsFencing();
+        answerPoll(createStatus(10), "b", "c");
+        answerPoll(createStatus(10).setIsLeader(true), "d");
         assertTrue(isAdmitted);
         assertEquals(5, disk.votes.getTerm());
     }
@@ -143,12 +146,13 @@ final class RecoveryRaceTest implements PeerLinks {
     void aWitnessOfTheLostDiskDoesNotStopTheRecoveredReplica() throws IOException {
         GroupStatus.Builder witness = createStatus(1).setWitnessedProgress(Positions.of(4, 2));
         answerPoll(witness, "b", "c", "b", "c", "b");
+        completeFencing(witness, "b", "c");
         disk.log.add(new ModelDisk.Entry(4, 0, members, List.of()));
         disk.durableIndex = 1;
         answerPoll(witness, "b");
         assertTrue(recovery.isIntact());
 
-        recovery = createRecovery();
+        restartReplica();
         answerPoll(witness, "b", "c");
         assertTrue(recovery.isIntact());
     }
@@ -166,8 +170,66 @@ final class RecoveryRaceTest implements PeerLinks {
         recovery.acceptMajorityLoss();
         answerPoll(copy, "b");
         assertEquals(RecoveryState.SECOND_SURVEY, recovery.getState());
-        answerPoll(copy, "c", "b", "c", "b", "c");
+        answerPoll(copy, "c", "b", "c");
+        completeFencing(copy, "b", "c");
         assertEquals(RecoveryState.CATCHING_UP, recovery.getState());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSurveyedCopyNeedsNoOperatorAfterARestartAndKeepsItsLogUnlessItIsCopiedAgain(boolean isCopiedAgain)
+            throws IOException {
+        disk.log.add(new ModelDisk.Entry(1, 0, members, List.of()));
+        disk.durableIndex = 1;
+        disk.votes.markAsIntact();
+        disk.votes.markAsCopy();
+        GroupStatus.Builder copy = createStatus(10).setCondition(Condition.SUSPECT);
+        answerPoll(copy, "b", "c");
+        recovery.acceptMajorityLoss();
+        answerPoll(copy, "b", "c", "b", "c");
+        completeFencing(copy, "b", "c");
+        assertEquals(1, disk.durableIndex);
+
+        if (isCopiedAgain) disk.votes.markAsCopy();
+        restartReplica();
+        GroupStatus.Builder recovered = createStatus(11)
+                .setRecoveryTerm(4)
+                .setLastEntry(Positions.of(5, 11))
+                .setDurableProgress(Positions.of(5, 11));
+        answerPoll(recovered, "b", "c", "b", "c", "b");
+        completeFencing(recovered, "b", "c");
+        assertEquals(isCopiedAgain ? 0 : 1, disk.durableIndex);
+    }
+
+    private void assertAwaitsFencing() {
+        assertEquals(RecoveryState.FENCING, recovery.getState());
+        assertFalse(isAdmitted);
+    }
+
+    /** Requires that the surveys have ended, and that the replica is admitted once the peers have saved its generation. */
+    private void completeFencing(GroupStatus.Builder status, String... peerNames) throws IOException {
+        assertAwaitsFencing();
+        answerPoll(status, peerNames);
+        assertTrue(isAdmitted);
+    }
+
+    private void restartReplica() {
+        isAdmitted = false;
+        callbacksByPeer.clear();
+        generations = createGenerations();
+        poller = createPoller();
+        recovery = createRecovery();
+    }
+
+    private Generations createGenerations() {
+        return new Generations(disk.generations, (record, onSaved) -> {
+            disk.generations = record;
+            onSaved.run();
+        });
+    }
+
+    private StatusPoller createPoller() {
+        return new StatusPoller(this, peer -> StatusRequest.getDefaultInstance(), () -> {});
     }
 
     private void startWithoutPeers(long term) throws IOException {
@@ -192,7 +254,7 @@ final class RecoveryRaceTest implements PeerLinks {
                 .setDurableProgress(Positions.of(4, lastIndex));
     }
 
-    /** Unless {@code status} has generations, the peers have saved those of a suspect replica at once. */
+    /** Unless {@code status} has generations, a peer has saved the generation that a suspect replica had before the answer. */
     private void answerPoll(GroupStatus.Builder status, String... peerNames) throws IOException {
         for (String name : peerNames) {
             poller.pollPeers();

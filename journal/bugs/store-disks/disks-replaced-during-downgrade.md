@@ -10,5 +10,5 @@ Exempting every disk without generations was rejected: a snapshot from before th
 
 **Cost.** After a downgrade, a replica cannot expose a disk from before it. A replica that was never downgraded still makes such a new disk suspect once. In a rolling upgrade, that replica then catches up by itself.
 
-**Removed in 0.5.0,** which supports no downgrade. Such disks are suspect once, which loses nothing. A start after 0.4.0 still deletes the segment list and the progress record of a later release:
+**Kept in 0.5.0.** It supports no downgrade, but opens what earlier releases have left, and without the fix such a store waited for `store recover`. A start after 0.4.0 also deletes the segment list and the progress record of a later release:
 an outdated list would make the node discard the segments that 0.4.0 wrote.

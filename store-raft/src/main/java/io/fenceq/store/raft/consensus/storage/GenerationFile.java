@@ -30,6 +30,11 @@ public final class GenerationFile {
         } catch (CorruptDataException e) {
             LOG.error("Group {}: {}. The peers will report this replica as outdated", context.group(), e.getMessage());
         }
+        // A release up to 0.4.0 ran last. A peer's disk that was replaced under it has restarted at generation 0.
+        if (savedRecord != null && !context.identity().hasProgressRecords()) {
+            savedRecord = clearWitnessedGenerations(savedRecord);
+            context.tuning().disk().writeRecord(file, savedRecord);
+        }
         return new Generations(
                 requireNonNullElse(savedRecord, GenerationRecord.getDefaultInstance()),
                 (record, onSaved) -> io.runOnDisk(
@@ -37,5 +42,13 @@ public final class GenerationFile {
                             onSaved.run();
                             afterSave.run();
                         }));
+    }
+
+    private static GenerationRecord clearWitnessedGenerations(GenerationRecord record) {
+        GenerationRecord.Builder builder = record.toBuilder();
+        record.getPairsByPeerMap()
+                .forEach((name, pair) -> builder.putPairsByPeer(
+                        name, pair.toBuilder().clearWitnessed().build()));
+        return builder.build();
     }
 }

@@ -10,10 +10,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.store.raft.consensus.ConsensusProto.GenerationRecord;
+import io.fenceq.store.raft.consensus.ConsensusProto.NodeRecord;
 import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
+import io.fenceq.store.raft.consensus.disk.FileIdentity;
 import io.fenceq.store.raft.consensus.log.LogSegment;
 import io.fenceq.store.raft.consensus.log.TestFiles;
+import io.fenceq.store.raft.consensus.node.NodeIdentity;
 import io.fenceq.store.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
@@ -258,6 +261,25 @@ final class ReplicaIntegrityTest {
     }
 
     @Test
+    void staysIntactOnDisksThatWereReplacedDuringADowngrade() throws Exception {
+        try (TestCluster cluster = TestCluster.startCluster(directory)) {
+            cluster.assertNothingLost();
+            TestCluster.NAMES.forEach(cluster::crashReplica);
+            for (String name : TestCluster.NAMES) writeVersion1Sentinel(cluster.getConsensusDirectory(name));
+            for (String name : List.of("a", "b"))
+                Files.delete(getVoteFile(cluster, name).resolveSibling("generations"));
+
+            // The second start of c has only its files to tell that 0.4.0 ran.
+            cluster.startReplica("c");
+            cluster.crashReplica("c");
+            for (String name : List.of("c", "a")) cluster.startReplica(name);
+            cluster.assertNothingLost();
+            cluster.startReplica("b");
+            cluster.assertNothingLost();
+        }
+    }
+
+    @Test
     void remainsACopyAfterAStartDuringItsRestore() throws Exception {
         try (TestCluster cluster = TestCluster.startCluster(directory)) {
             cluster.commitUntilLogIsTruncated();
@@ -385,6 +407,19 @@ final class ReplicaIntegrityTest {
         cluster.crashReplica("b");
         cluster.crashReplica("c");
         assertWaitsForReplicaA(cluster);
+    }
+
+    /** Replaces the sentinel file as a start of release 0.4.0 does. */
+    private static void writeVersion1Sentinel(Path consensusDirectory) throws IOException {
+        NodeRecord record = NodeIdentity.readRecord(consensusDirectory);
+        Files.delete(consensusDirectory.resolve(record.getSentinelName()));
+        var disk = new Disk();
+        disk.writeRecord(
+                consensusDirectory.resolve("node"),
+                record.toBuilder()
+                        .setSentinelName("marker-1")
+                        .setSentinelIdentity(FileIdentity.createFile(consensusDirectory.resolve("marker-1"), disk))
+                        .build());
     }
 
     private static Path getVoteFile(TestCluster cluster, String name) {

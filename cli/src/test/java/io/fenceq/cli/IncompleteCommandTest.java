@@ -91,6 +91,25 @@ class IncompleteCommandTest {
     }
 
     @Test
+    void cancelsNoSuccessorIfAKeysConfirmedCancellationIsRepeated() throws IOException {
+        var repairCount = new AtomicInteger();
+        Function<Request, Response.Builder> broker = request -> {
+            Response.Builder response = Response.newBuilder();
+            if (request.hasRepairTask()) response.getRepairTaskBuilder().setTaskId(repairCount.incrementAndGet());
+            if (request.hasGetOrderingKey()) {
+                response.getGetOrderingKeyBuilder()
+                        .setCurrentTask(TaskStatus.newBuilder().setQueue("q").setTaskKey("payout-" + repairCount))
+                        .setRecentlyCancelled(repairCount.get() > 0);
+            }
+            return response;
+        };
+
+        for (int expectedStatus : new int[] {0, 4})
+            assertEquals(expectedStatus, runCommand(broker, "key cancel q account --successors release --yes"));
+        assertEquals(1, repairCount.get());
+    }
+
+    @Test
     void repairsNoTaskOfAnotherOrderingKey() throws IOException {
         var task = TaskStatus.newBuilder().setOrderingKey("account-0").setEnqueuedAt(1);
 

@@ -231,6 +231,21 @@ class WorkerSessionTest {
     }
 
     @Test
+    void delaysPushedTaskUntilClaimedTaskFreesItsSlot() {
+        sendNotice(1);
+        returnCredit();
+        acceptClaim(1);
+        push(2);
+        assertEquals(1, calls.size());
+
+        finishHandler(0);
+        assertEquals(2, calls.size());
+        assertEquals(2, getStream().countCredits(), "one credit was returned, and the push has used the other");
+        finishHandler(1);
+        assertEquals(3, getStream().countCredits());
+    }
+
+    @Test
     void runsAttemptOnceIfItsPushArrivesDuringItsClaim() {
         sendNotice(1);
         push(1);

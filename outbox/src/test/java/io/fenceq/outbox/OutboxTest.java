@@ -10,6 +10,8 @@ import io.fenceq.client.Task;
 import io.fenceq.client.TaskRequest;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.embedded.EmbeddedServer;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.store.postgres.LocalPostgres;
 import io.fenceq.store.testing.RequiresPostgres;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,6 +105,42 @@ class OutboxTest {
     }
 
     @Test
+    void enqueuesTasksOnceAlthoughRelayFailsAfterTheirConfirmation() throws Exception {
+        // The rollback of the relay's statement leaves the sequence advanced.
+        executeSql("""
+                CREATE SEQUENCE failure_count;
+                CREATE FUNCTION fail_statement() RETURNS trigger LANGUAGE plpgsql
+                  AS $$ BEGIN RAISE 'injected failure %', nextval('failure_count'); END $$;
+                CREATE TRIGGER fail_confirmation BEFORE INSERT ON fenceq_outbox_relayed EXECUTE FUNCTION fail_statement()""");
+        Outbox.addTasks(connection, queue, createTasks("account-1", 2));
+        startRelay();
+        postgres.waitUntilTrue("SELECT last_value > 1 AND (SELECT count(*) = 2 FROM fenceq_outbox) FROM failure_count");
+        stopRelays();
+        assertEquals(List.of("account-1/0", "account-1/1"), listTaskKeys());
+
+        executeSql("DROP TRIGGER fail_confirmation ON fenceq_outbox_relayed");
+        startRelay();
+        postgres.waitUntilTrue(IS_DRAINED);
+        assertEquals(List.of("account-1/0", "account-1/1"), listTaskKeys());
+    }
+
+    @Test
+    void holdsBackOnlyKeyOfRowWhoseQueueIsMissing() throws Exception {
+        String missingQueue = queue + "-charges";
+        Outbox.addTask(connection, missingQueue, createTask("account-3", "charge"));
+        Outbox.addTask(connection, queue, createTask("account-3", "refund"));
+        Outbox.addTask(connection, queue, createTask("account-4", "independent"));
+        startRelay();
+        postgres.waitUntilTrue("SELECT max(failure_count) > 1 AND count(*) = 2 FROM fenceq_outbox");
+        assertEquals(List.of("independent"), listTaskKeys());
+
+        client.createQueue(missingQueue, queue);
+        postgres.waitUntilTrue(IS_DRAINED);
+        assertEquals(
+                TaskState.WAITING, client.getTask(queue, "refund", "account-3").getState());
+    }
+
+    @Test
     void keepsCommitOrderOfConcurrentTransactions() throws Exception {
         // The first round creates the key's row, and the second finds it.
         for (String round : List.of("1", "2")) {
@@ -161,12 +200,16 @@ class OutboxTest {
                 SELECT failure_count > 1 AND last_error LIKE '%TASK_KEY_CONFLICT%'
                   AND (SELECT count(*) = 4 FROM fenceq_outbox_relayed)
                 FROM fenceq_outbox WHERE task_key = 'account-5/3'""");
-        executeSql(
-                "DELETE FROM fenceq_outbox WHERE task_key = 'account-5/3' OR (id > 6 AND ordering_key = 'account-5')");
+        executeSql("DELETE FROM fenceq_outbox WHERE task_key = 'account-5/3'");
 
         assertEquals(
-                List.of("account-5/0", "account-5/1", "account-5/2", "account-5/4", "account-5/5"),
-                receiveTaskKeys(6).stream().filter(key -> !key.equals("other")).toList());
+                IntStream.range(0, 1_100)
+                        .filter(index -> index != 3)
+                        .mapToObj(index -> "account-5/" + index)
+                        .toList(),
+                receiveTaskKeys(1_100).stream()
+                        .filter(key -> !key.equals("other"))
+                        .toList());
     }
 
     @Test
@@ -268,6 +311,13 @@ class OutboxTest {
         relays.forEach(OutboxRelay::close);
         relays.clear();
         postgres.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name = 'relay'");
+    }
+
+    private List<String> listTaskKeys() {
+        return Stream.of(TaskState.READY, TaskState.WAITING)
+                .flatMap(state -> client.getAdmin().listTasks(queue, state))
+                .map(TaskStatus::getTaskKey)
+                .toList();
     }
 
     private List<String> receiveTaskKeys(int taskCount) throws Exception {

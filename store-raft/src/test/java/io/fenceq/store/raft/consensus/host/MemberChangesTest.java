@@ -235,7 +235,8 @@ final class MemberChangesTest {
             if (isChangeMissed) cluster.crashReplica("c");
             Disk.deleteDirectory(cluster.getDataDirectory("a"));
             cluster.reassignAddress("a");
-            cluster.startReplica("a");
+            TestReplica joining = cluster.startReplica("a");
+            assertNever("a leads", () -> joining.getLog().isLeader());
             changeMembers(cluster.getReplica("b"), Set.of("a"), Set.of("d"));
             cluster.crashReplica("d");
             cluster.assertNothingLost();

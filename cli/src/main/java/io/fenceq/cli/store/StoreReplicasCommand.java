@@ -13,7 +13,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "replicas", description = "List, add or remove the store's replicas.", showDefaultValues = true)
 final class StoreReplicasCommand implements Callable<Integer> {
@@ -35,6 +37,10 @@ final class StoreReplicasCommand implements Callable<Integer> {
     @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for the change.")
     int timeoutSeconds = 600;
 
+    @Spec
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    CommandSpec spec;
+
     @Mixin
     NodeTlsOptions tls = new NodeTlsOptions();
 
@@ -55,12 +61,12 @@ final class StoreReplicasCommand implements Callable<Integer> {
             admin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
         }
         NodeStatus status = admin.getStatus(address, STATUS_TIMEOUT);
-        for (String name : status.getReplicaNames()) System.out.println(describeReplica(status, name));
+        for (String name : status.getReplicaNames()) spec.commandLine().getOut().println(describeReplica(status, name));
         return 0;
     }
 
     /** Adds the replica's groups to its name if a partly applied change has left it in only some. */
-    static String describeReplica(NodeStatus status, String name) {
+    private static String describeReplica(NodeStatus status, String name) {
         List<Integer> groups = IntStream.range(0, status.groups().size())
                 .filter(group -> status.groups().get(group).replicaNames().contains(name))
                 .boxed()

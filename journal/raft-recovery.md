@@ -125,5 +125,9 @@ Of five planted defects, 50 seeds caught two: votes that ignore the floor, and t
 so `RecoveryRaceTest` scripts those.
 
 With seed 1006, `losesNothingWhileReplicasChangeAndDisksAreLost` fails in 0.4.1 and 0.5.0 alike, without a loss: the group waits for `store recover`. The members change from b, d and e to b, c and d, and both b and c
-end up suspect under the joint configuration. They are a majority of the new members, and the survivors cannot tell that those two never committed the final configuration and later writes. Waiting therefore
-seems right, and the test's rule for tolerable losses too generous, because it does not count a joining replica. That reading is from the final statuses alone, and the test is unchanged.
+end up suspect under the joint configuration. They are a majority of the new members, and the survivors cannot tell that those two never committed the final configuration and later writes. Waiting is therefore
+right in that state, and `store recover` then loses nothing. A first guess, that the test's rule for tolerable losses is too generous, was wrong. A trace shows that only b lost a member's disk, after the leader had planned the step
+and before the joint configuration existed. The leader then appended it when c was close to the end of the log, but not yet intact, and c restarted. Avoiding the state needs a joining replica to be a learner until it is intact,
+which is not built. The seed is an expected failure.
+
+A copy that restarted after an accepted survey, before it had an entry of the new term, discarded its log and state as predating the recovery. That cost a full copy and lost nothing. The replica now saves the term of that survey.

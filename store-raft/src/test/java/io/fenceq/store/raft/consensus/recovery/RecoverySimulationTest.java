@@ -2,12 +2,14 @@ package io.fenceq.store.raft.consensus.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
 import io.fenceq.store.raft.consensus.ConsensusProto.ChangeMembersRequest;
 import io.fenceq.store.raft.consensus.common.IoAction;
 import io.fenceq.store.raft.consensus.common.Positions;
+import io.fenceq.store.testing.KnownIssue;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,14 +50,31 @@ final class RecoverySimulationTest {
     void losesNothingWhileReplicasChangeAndDisksAreLost() {
         Set<List<String>> configurations = new HashSet<>();
         runSeeds(List.of("a", "b", "c", "d", "e"), () -> {
-            for (int count = 0; count < FAULT_COUNT; count++) {
-                injectFault();
-                if (random.nextInt(3) == 0) requestChange();
-            }
+            changeMembersAmongFaults();
             assertRecovers();
             simulation.committedEntries.forEach(entry -> configurations.add(entry.members()));
         });
         assertTrue(lostDiskCount > 0 && configurations.size() > 1);
+    }
+
+    /** While c replaces the lagging e, b loses its disk, and c restarts before it is intact. Only d of the new members is. */
+    @Test
+    void knownIssueNeedsAnOperatorButLosesNothingWithSeed1006() throws IOException {
+        simulation = new RecoverySimulation(1006, List.of("a", "b", "c", "d", "e"));
+        random = simulation.random;
+        assertRecovers();
+        changeMembersAmongFaults();
+
+        KnownIssue.expectFailure("no recovery", this::assertRecovers);
+        acceptMajorityLoss(List.of("b", "c"));
+        assertRecovers();
+    }
+
+    private void changeMembersAmongFaults() throws IOException {
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            injectFault();
+            if (random.nextInt(3) == 0) requestChange();
+        }
     }
 
     @ParameterizedTest
@@ -305,15 +324,12 @@ final class RecoverySimulationTest {
         assertRecovers();
     }
 
-    private void acceptMajorityLoss(List<String> waitingNames) throws IOException {
-        // A lost status interrupts a survey briefly.
-        assertTrue(simulation.clock.runUntil(
-                () -> waitingNames.stream()
-                        .allMatch(name ->
-                                simulation.nodesByName.get(name).recovery.findMajorityLoss() != null),
-                TIMEOUT_MILLIS));
-        for (String name : waitingNames)
-            simulation.nodesByName.get(name).recovery.acceptMajorityLoss();
+    private void acceptMajorityLoss(List<String> waitingNames) {
+        for (String name : waitingNames) {
+            Recovery recovery = simulation.nodesByName.get(name).recovery;
+            assertNotNull(recovery.findMajorityLoss(), name + " is in state " + recovery.getState());
+            recovery.acceptMajorityLoss();
+        }
     }
 
     private void runSeeds(List<String> names, IoAction scenario) {

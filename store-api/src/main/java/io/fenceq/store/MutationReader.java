@@ -40,6 +40,13 @@ public final class MutationReader {
         return Byte.toUnsignedInt(encoded[offset + 1]);
     }
 
+    /** Returns the length of the encoding of the valid put that starts at {@code offset}. */
+    public static int getPutLengthAt(byte[] encoded, int offset) {
+        int lengthOffset = getKeyOffsetAt(offset) + getKeyLengthAt(encoded, offset);
+        int expiryBytes = encoded[offset] == Mutations.EXPIRING_PUT ? Long.BYTES : 0;
+        return lengthOffset - offset + Integer.BYTES + (int) INT.get(encoded, lengthOffset) + expiryBytes;
+    }
+
     /** Returns the expiry of the valid mutation that starts at {@code offset}, as {@link #getExpiresAtMillis} does. */
     public static long getExpiryAt(byte[] encoded, int offset) {
         if (encoded[offset] != Mutations.EXPIRING_PUT) return Mutations.NEVER_EXPIRES;

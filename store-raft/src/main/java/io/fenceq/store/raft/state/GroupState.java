@@ -4,24 +4,22 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.consensus.StatePosition;
 import io.fenceq.store.raft.state.archive.ArchiveMaintenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -30,7 +28,7 @@ import org.rocksdb.RocksDBException;
 /**
  * The leases and rows of one group, between the opening and the closing of its database.
  *
- * <p>The apply thread appends mutations to a {@link WriteBehindQueue}, and never touches RocksDB.
+ * <p>The apply thread passes mutations through {@link YoungRows} to a {@link WriteBehindQueue}, and never touches RocksDB.
  */
 final class GroupState implements AutoCloseable {
     /** Makes the deletes of a nearly idle group reach the disk, which frees their rows. */
@@ -38,7 +36,6 @@ final class GroupState implements AutoCloseable {
 
     private static final Duration ARCHIVE_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration SIZE_CHECK_INTERVAL = Duration.ofMillis(500);
-    private static final ShardHead INITIAL_HEAD = new ShardHead(LeaseRecord.INITIAL, 0);
 
     private final RowDatabase database;
     private final BackgroundTasks tasks;
@@ -46,13 +43,11 @@ final class GroupState implements AutoCloseable {
     private final Executor flushThread;
     private final Executor checksumThread;
     private final WriteBehindQueue queue;
+    private final YoungRows youngRows;
     private final long consistentIndex;
     private final SnapshotExports exports;
     private final ExpirySweeper sweeper;
     private final TombstoneCompactor compactor;
-
-    private final AtomicReferenceArray<@Nullable ShardHead> heads =
-            new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
 
     private final ReadBarrier reads;
     private final ExecutorService lookupThreads;
@@ -62,15 +57,10 @@ final class GroupState implements AutoCloseable {
     private volatile long tableFileBytes;
 
     // Only the apply thread uses these fields.
-    private final LeaseRecord[] leases = new LeaseRecord[WriteCodec.MAX_SHARD_COUNT];
-    private final IntList shardsOfEntry = new IntList();
     private final BitSet changedShards = new BitSet();
     private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> lastChecksum = CompletableFuture.completedFuture(true);
     private long lastFlushNanos = System.nanoTime();
-
-    /** A shard's lease, and the position after the mutations that the lease reflects. */
-    private record ShardHead(LeaseRecord lease, long endPosition) {}
 
     /** Takes ownership of {@code database} if it returns. */
     GroupState(RowDatabase database, StorageResources resources) throws RocksDBException {
@@ -87,12 +77,6 @@ final class GroupState implements AutoCloseable {
         }
         appliedIndex = metadata.appliedIndex();
         position = metadata.position();
-        Arrays.fill(leases, LeaseRecord.INITIAL);
-        metadata.leasesByShard().forEach((shard, lease) -> {
-            leases[shard] = lease;
-            heads.set(shard, new ShardHead(lease, 0));
-        });
-
         consistentIndex = metadata.consistentIndex();
         sweeper = new ExpirySweeper(database, tasks, writerThread);
         sweeper.onMetadataWritten(metadata);
@@ -105,6 +89,7 @@ final class GroupState implements AutoCloseable {
                 writerThread,
                 reads,
                 sweeper::onMetadataWritten);
+        youngRows = new YoungRows(queue, database, resources.getBufferBytes(), metadata.leasesByShard());
         compactor = new TombstoneCompactor(database, resources.getBufferBytes() / 4);
         exports = new SnapshotExports(tasks);
         startArchiveMaintenance(resources);
@@ -167,12 +152,13 @@ final class GroupState implements AutoCloseable {
 
     WriteResult applyOperation(WriteOperation operation) {
         int shard = operation.shard();
-        LeaseRecord lease = leases[shard];
+        LeaseRecord lease = getLease(shard);
         LeaseRules.Decision decision = LeaseRules.decideWrite(lease, operation);
-        if (decision.appliesMutations()) queue.appendMutations(shard, ((WriteOperation.Commit) operation).mutations());
         if (!decision.lease().equals(lease)) {
-            leases[shard] = decision.lease();
-            shardsOfEntry.add(shard);
+            Mutations mutations =
+                    decision.appliesMutations() ? ((WriteOperation.Commit) operation).mutations() : Mutations.EMPTY;
+            youngRows.applyWrite(shard, decision.lease(), mutations);
+            changedShards.set(shard);
         }
         return decision.result();
     }
@@ -182,11 +168,6 @@ final class GroupState implements AutoCloseable {
         if (index <= appliedIndex) {
             throw new IllegalStateException(
                     "log entry out of order: index=" + index + ", appliedIndex=" + appliedIndex);
-        }
-        long endPosition = queue.indexNewMutations();
-        for (int shard : shardsOfEntry.removeAll()) {
-            heads.setRelease(shard, new ShardHead(leases[shard], endPosition));
-            changedShards.set(shard);
         }
         appliedIndex = index;
         queue.finishEntry(index);
@@ -247,13 +228,13 @@ final class GroupState implements AutoCloseable {
         try {
             tasks.checkRunning();
             if (appliedIndex < consistentIndex) return null;
-            // The head is read first, so the buffers or the database hold every mutation before its position.
-            ShardHead head = getHead(operation.shard());
+            // The young rows are read first, so the buffers or the database hold every mutation before their position.
+            YoungView head = YoungView.copyFrom(youngRows.findTable(operation.shard()), operation);
             BufferedView view = new BufferedView(
                     operation.shard(),
                     head.lease(),
                     head.endPosition(),
-                    queue.getReadableBuffers(),
+                    head.prependRows(queue.getReadableBuffers()),
                     database,
                     mayReadFiles);
             return switch (LeaseRules.decideRead(head.lease(), operation)) {
@@ -299,12 +280,8 @@ final class GroupState implements AutoCloseable {
     }
 
     LeaseRecord getLease(int shard) {
-        return getHead(shard).lease();
-    }
-
-    private ShardHead getHead(int shard) {
-        ShardHead head = heads.getAcquire(shard);
-        return head != null ? head : INITIAL_HEAD;
+        YoungTable table = youngRows.findTable(shard);
+        return table == null ? LeaseRecord.INITIAL : table.lease;
     }
 
     private CompletableFuture<Void> flushAfter(CompletableFuture<Void> write) {
@@ -323,8 +300,10 @@ final class GroupState implements AutoCloseable {
     }
 
     private CompletableFuture<Void> queueRange() {
+        youngRows.promoteAllRows();
+        queue.finishEntry(appliedIndex);
         Map<Integer, LeaseRecord> changedLeases = new HashMap<>();
-        changedShards.stream().forEach(shard -> changedLeases.put(shard, leases[shard]));
+        changedShards.stream().forEach(shard -> changedLeases.put(shard, getLease(shard)));
         changedShards.clear();
         return queue.queueRange(appliedIndex, changedLeases);
     }

@@ -6,7 +6,6 @@ import io.fenceq.store.MutationReader;
 import io.fenceq.store.Mutations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,10 @@ final class MutationBuffer {
     static final int PREFETCH_COUNT = 32;
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final int MAX_CHAIN_COUNT = 1 << 16;
     private static final int EXPECTED_MUTATION_BYTES = 64;
     private static final int EXPECTED_KEY_END_BYTES = 18;
-    private static final int MIN_MUTATION_BYTES = 3;
+    private static final int MUTATIONS_PER_CHAIN = 8;
 
     // The fields of one mutation in `fields`.
     private static final int OFFSET = 0;
@@ -61,7 +59,27 @@ final class MutationBuffer {
         bytes = new byte[byteCapacity];
         fields = new int[FIELD_COUNT * mutationCapacity];
         slots = new long[2 * mutationCapacity];
-        chainHeads = new AtomicIntegerArray(Math.min(MAX_CHAIN_COUNT, Integer.highestOneBit(mutationCapacity / 8)));
+        chainHeads = new AtomicIntegerArray(
+                Math.min(MAX_CHAIN_COUNT, Integer.highestOneBit(Math.max(1, mutationCapacity / MUTATIONS_PER_CHAIN))));
+    }
+
+    /** Returns a buffer with the puts at {@code offsets} of {@code source}, which is visible at every position. */
+    static MutationBuffer copyPuts(int shard, byte[] source, int[] offsets) {
+        int[] distinctOffsets = Arrays.stream(offsets).sorted().distinct().toArray();
+        int byteCount = 0;
+        for (int offset : distinctOffsets) byteCount += MutationReader.getPutLengthAt(source, offset);
+        MutationBuffer copy = new MutationBuffer(byteCount, distinctOffsets.length);
+        copy.firstPosition = -distinctOffsets.length;
+        for (int offset : distinctOffsets) {
+            long keyHash = Hashes.hashKey(
+                    shard,
+                    source,
+                    MutationReader.getKeyOffsetAt(offset),
+                    MutationReader.getKeyLengthAt(source, offset));
+            copy.appendMutation(shard, source, offset, MutationReader.getPutLengthAt(source, offset), keyHash);
+        }
+        copy.indexNewMutations();
+        return copy;
     }
 
     /** Returns an empty buffer of {@code byteCapacity}: this one unless it has grown. No reader may still use it. */
@@ -94,48 +112,32 @@ final class MutationBuffer {
         return mutationCount;
     }
 
-    /** Leaves 1/8 of the capacity for the last log entry, because a buffer can end only between entries. */
-    boolean isNearlyFull() {
-        return byteCount > bytes.length / 8 * 7 || mutationCount > getMutationCapacity() / 8 * 7;
-    }
-
-    /** Returns the share of the capacity that remains until {@link #isNearlyFull}. It is positive until then. */
-    double getFreeFraction() {
+    /**
+     * Returns the share of the capacity that remains after the reserved part. The buffer is full if it is not positive. That
+     * leaves 1/8 of the capacity for the last log entry, because a buffer can end only between entries.
+     */
+    double getFreeFraction(int reservedBytes, int reservedCount) {
         return 1
                 - Math.max(
-                        byteCount / (bytes.length / 8.0 * 7 + 1),
-                        mutationCount / (getMutationCapacity() / 8.0 * 7 + 1));
+                        (byteCount + reservedBytes) / (bytes.length / 8.0 * 7),
+                        (mutationCount + reservedCount) / (getMutationCapacity() / 8.0 * 7));
     }
 
-    /** Returns this buffer if {@code mutations} fit, and otherwise a larger copy. */
-    MutationBuffer ensureCapacity(Mutations mutations) {
-        int requiredBytes = Math.addExact(byteCount, mutations.getByteCount());
-        if (requiredBytes <= bytes.length
-                && mutationCount + mutations.getByteCount() / MIN_MUTATION_BYTES <= getMutationCapacity()) {
-            return this;
-        }
-        int requiredCount = mutationCount;
-        for (MutationReader reader = mutations.createReader(); reader.readNext(); ) requiredCount++;
-        if (requiredBytes <= bytes.length && requiredCount <= getMutationCapacity()) return this;
-
-        MutationBuffer copy = new MutationBuffer(
-                growCapacity(bytes.length, requiredBytes), growCapacity(getMutationCapacity(), requiredCount));
-        copy.firstPosition = firstPosition;
-        copy.byteCount = byteCount;
-        System.arraycopy(bytes, 0, copy.bytes, 0, byteCount);
-        for (int index = 0; index < mutationCount; index++) copy.addMutation(getShard(index), getOffset(index));
-        copy.indexNewMutations();
-        return copy;
+    /** Returns this buffer if a mutation of {@code length} bytes fits, and otherwise a larger copy. */
+    MutationBuffer ensureCapacity(int length) {
+        return length <= bytes.length - byteCount && mutationCount < getMutationCapacity() ? this : copyLarger(length);
     }
 
-    /** Appends {@code mutations}, for which {@link #ensureCapacity} has returned this buffer. */
-    void appendMutations(int shard, Mutations mutations) {
-        mutations.copyTo(bytes, byteCount);
-        MutationReader reader = new MutationReader(bytes, byteCount, mutations.getByteCount());
-        byteCount += mutations.getByteCount();
-        for (int offset = reader.getPosition(); reader.readNext(); offset = reader.getPosition()) {
-            addMutation(shard, offset);
-        }
+    /** Appends a mutation, for which {@link #ensureCapacity} has returned this buffer. */
+    void appendMutation(int shard, byte[] source, int offset, int length, long keyHash) {
+        System.arraycopy(source, offset, bytes, byteCount, length);
+        int index = mutationCount++;
+        fields[FIELD_COUNT * index + OFFSET] = byteCount;
+        fields[FIELD_COUNT * index + PREVIOUS_VERSION] = (int) keyHash;
+        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
+        fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] =
+                shard << 8 | Byte.toUnsignedInt(source[MutationReader.getKeyOffsetAt(offset)]);
+        byteCount += length;
     }
 
     /** Adds the appended mutations to the hash index, which must precede the publication of their positions. */
@@ -271,14 +273,17 @@ final class MutationBuffer {
         return scanIndex;
     }
 
-    private void addMutation(int shard, int offset) {
-        int keyOffset = MutationReader.getKeyOffsetAt(offset);
-        int index = mutationCount++;
-        fields[FIELD_COUNT * index + OFFSET] = offset;
-        fields[FIELD_COUNT * index + PREVIOUS_VERSION] =
-                (int) Hashes.hashKey(shard, bytes, keyOffset, MutationReader.getKeyLengthAt(bytes, offset));
-        fields[FIELD_COUNT * index + NEXT_VERSION] = NONE;
-        fields[FIELD_COUNT * index + SHARD_AND_FIRST_KEY_BYTE] = shard << 8 | Byte.toUnsignedInt(bytes[keyOffset]);
+    private MutationBuffer copyLarger(int addedBytes) {
+        MutationBuffer copy = new MutationBuffer(
+                growCapacity(bytes.length, Math.addExact(byteCount, addedBytes)),
+                growCapacity(getMutationCapacity(), mutationCount + 1));
+        copy.firstPosition = firstPosition;
+        for (int index = 0; index < mutationCount; index++) {
+            int endOffset = index + 1 < mutationCount ? getOffset(index + 1) : byteCount;
+            copy.appendMutation(getShard(index), bytes, getOffset(index), endOffset - getOffset(index), hashKey(index));
+        }
+        copy.indexNewMutations();
+        return copy;
     }
 
     /** Until a mutation is indexed, its PREVIOUS_VERSION field holds the hash of its key. */
@@ -328,18 +333,7 @@ final class MutationBuffer {
         return (int) (slotContent >>> 32) == hash
                 && getShard(index) == shard
                 && getKeyLength(index) == keyLength
-                && isKeyEqual(getKeyOffset(index), key, keyOffset, keyLength);
-    }
-
-    /** Reads only the key's cache lines, and is faster for short keys than the vector loads of {@link Arrays#equals}. */
-    private boolean isKeyEqual(int offset, byte[] key, int keyOffset, int keyLength) {
-        if (keyLength < Long.BYTES)
-            return Arrays.equals(bytes, offset, offset + keyLength, key, keyOffset, keyOffset + keyLength);
-        int last = keyLength - Long.BYTES;
-        long difference = (long) WORD.get(bytes, offset + last) ^ (long) WORD.get(key, keyOffset + last);
-        for (int i = 0; i < last; i += Long.BYTES)
-            difference |= (long) WORD.get(bytes, offset + i) ^ (long) WORD.get(key, keyOffset + i);
-        return difference == 0;
+                && Keys.areEqual(bytes, getKeyOffset(index), key, keyOffset, keyLength);
     }
 
     /** Up to 2,048 shards have their own chain for each first key byte below 32. */

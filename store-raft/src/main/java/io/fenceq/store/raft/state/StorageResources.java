@@ -32,6 +32,7 @@ public final class StorageResources implements AutoCloseable {
     /** Bounds the time for which one buffer occupies the writer thread. */
     private static final int MAX_BUFFER_BYTES = 64 << 20;
 
+    private static final int MIN_BUFFER_COUNT = 3;
     private static final int MAX_BUFFER_COUNT = 8;
 
     /** The part of a large heap that mutation buffers leave to log entries and garbage. */
@@ -78,8 +79,9 @@ public final class StorageResources implements AutoCloseable {
         groupBudgetBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory()) * 2 / groupCount;
         long heapBytes = Runtime.getRuntime().maxMemory();
         long bufferHeapBytes = Math.max(heapBytes / 8 * 3, heapBytes - RESERVED_HEAP_BYTES) / groupCount;
-        // A buffer with its index is 3/2 of its capacity.
-        maxBufferCount = (int) Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes());
+        // A buffer with its index is 3/2 of its capacity, and the young rows take as much as one more.
+        maxBufferCount = (int)
+                Math.max(MIN_BUFFER_COUNT, Math.min(MAX_BUFFER_COUNT, bufferHeapBytes * 2 / 3 / getBufferBytes()) - 1);
         long readBytes = cacheBytes > 0 ? cacheBytes : memoryBudgetBytes / 32 * 11;
         // Network buffers share the limit on direct memory, which by default equals that on the heap.
         long filterBytes = Math.min(readBytes / 11 * 7, PlatformDependent.maxDirectMemory() / 16 * 7);

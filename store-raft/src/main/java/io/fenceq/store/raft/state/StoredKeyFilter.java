@@ -31,6 +31,9 @@ final class StoredKeyFilter {
     private static final int GROWTH_FACTOR = 4;
     private static final int MAX_SIZE_PER_MIN_SIZE = 16;
 
+    /** Each delete probes a filter, so one with few keys must fit the CPU cache. */
+    private static final int MAX_INITIAL_WORD_COUNT = 1 << 14;
+
     private final RowDatabase database;
     private final RowFamily family;
     private final int maxWordCount;
@@ -104,7 +107,7 @@ final class StoredKeyFilter {
         int wordCount = (int) Math.min(
                 maxWordCount,
                 Math.max(
-                        maxWordCount / MAX_SIZE_PER_MIN_SIZE,
+                        Math.min(MAX_INITIAL_WORD_COUNT, maxWordCount / MAX_SIZE_PER_MIN_SIZE),
                         GROWTH_FACTOR * Math.max(rowCount, scannedCount) / KEYS_PER_WORD));
         // A scan also reads every value in a blob file, which costs more than a filter that is too large.
         if (database.measureBlobFileBytes(family) > (long) maxWordCount * Long.BYTES) wordCount = maxWordCount;

@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.state;
 
 import io.fenceq.store.LeaseRecord;
-import io.fenceq.store.Mutations;
 import io.fenceq.store.raft.consensus.StatePosition;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,6 +54,8 @@ final class WriteBehindQueue {
     private final ApplyPacer pacer = new ApplyPacer();
     private MutationBuffer activeBuffer;
     private int queuedMutationCount;
+    private int reservedBytes;
+    private int reservedCount;
     private CompletableFuture<MutationBuffer> spareBuffer;
 
     /** The last finished entry with mutations, and the position after them. */
@@ -99,19 +100,33 @@ final class WriteBehindQueue {
     }
 
     void addStatistics(Map<String, Long> statistics) {
+        statistics.put("buffered_mutations_total", horizon.endPosition());
         statistics.put("written_rows_total", writer.getPutCount());
         statistics.put("written_tombstones_total", writer.getTombstoneCount());
         statistics.put(
                 "apply_stall_millis_total", Duration.ofNanos(stallNanos.sum()).toMillis());
     }
 
-    void appendMutations(int shard, Mutations mutations) {
-        MutationBuffer buffer = activeBuffer.ensureCapacity(mutations);
+    /** Appends the mutation at {@code offset} of {@code source}. {@code keyHash} is from {@link Hashes#hashKey}. */
+    void appendMutation(int shard, byte[] source, int offset, int length, long keyHash) {
+        MutationBuffer buffer = activeBuffer.ensureCapacity(length);
         if (buffer != activeBuffer) {
             activeBuffer = buffer;
             updateReadableBuffers(buffers -> prependBuffer(buffer, buffers.subList(1, buffers.size())));
         }
-        buffer.appendMutations(shard, mutations);
+        buffer.appendMutation(shard, source, offset, length, keyHash);
+    }
+
+    /** Sets what the active buffer must still take before it ends. */
+    void reserveCapacity(int byteCount, int mutationCount) {
+        reservedBytes = byteCount;
+        reservedCount = mutationCount;
+    }
+
+    /** The database has the net effect of the mutations before the result. */
+    long getFirstReadablePosition() {
+        List<MutationBuffer> buffers = getReadableBuffers();
+        return buffers.get(buffers.size() - 1).getFirstPosition();
     }
 
     /** Makes the appended mutations searchable, and returns the position after them. */
@@ -131,7 +146,7 @@ final class WriteBehindQueue {
     }
 
     boolean isActiveBufferFull() {
-        return activeBuffer.isNearlyFull();
+        return activeBuffer.getFreeFraction(reservedBytes, reservedCount) <= 0;
     }
 
     /** Queues the mutations since the previous call, between two entries. The future completes once they are written. */
@@ -170,7 +185,8 @@ final class WriteBehindQueue {
     void paceEntry() {
         if (hasSpareBuffer()) return;
         long startNanos = System.nanoTime();
-        long delayNanos = pacer.computeDelayNanos(activeBuffer.getFreeFraction(), startNanos);
+        long delayNanos =
+                pacer.computeDelayNanos(activeBuffer.getFreeFraction(reservedBytes, reservedCount), startNanos);
         if (delayNanos == 0) return;
         spareBuffer
                 .copy()

@@ -91,9 +91,13 @@ final class ExpirySweeperTest {
 
     private void writeRows(int shard, int rowCount, long expiresAtMillis) throws Exception {
         Mutations.Builder mutations = new Mutations.Builder();
-        for (int row = 0; row < rowCount; row++) mutations.put(createKey(row), new byte[1], expiresAtMillis);
         MutationBuffer buffer = new MutationBuffer(1 << 16);
-        buffer.appendMutations(shard, mutations.build());
+        for (int row = 0; row < rowCount; row++) {
+            byte[] key = createKey(row);
+            mutations.put(key, new byte[1], expiresAtMillis);
+            byte[] put = mutations.build().getEncoded();
+            buffer.appendMutation(shard, put, 0, put.length, Hashes.hashKey(shard, key, 0, key.length));
+        }
         buffer.indexNewMutations();
         leases.put(shard, new LeaseRecord(1, 1, 1, "owner", 1, 1, SHARD_TIME_MILLIS));
         new NetEffectWriter(database)

@@ -98,7 +98,7 @@ final class GroupStateMachineTest {
         int storedCount = 10;
         int transientCount = 100;
         try (TestReplica replica = new TestReplica(directory, LARGE_BUDGET_BYTES)) {
-            waitForKeyFilters(replica);
+            replica.waitForKeyFilters();
             for (int kind : List.of(SCANNED, UNSCANNED, RETAINED))
                 putRows(replica, kind, 0, storedCount, NEVER_EXPIRES);
             replica.flushState();
@@ -112,7 +112,7 @@ final class GroupStateMachineTest {
             assertEquals(3, replica.getStatistic("written_tombstones_total"));
 
             replica.restart();
-            waitForKeyFilters(replica);
+            replica.waitForKeyFilters();
             for (int kind : List.of(SCANNED, UNSCANNED, RETAINED)) assertNotNull(getValue(replica, kind, 0));
             for (int kind : List.of(SCANNED, UNSCANNED, RETAINED)) assertNull(getValue(replica, kind, storedCount - 1));
         }
@@ -121,7 +121,7 @@ final class GroupStateMachineTest {
     @Test
     void findsEveryRowWhileKeyFilterGrows() throws IOException {
         try (TestReplica replica = new TestReplica(directory, 4 * SMALL_BUDGET_BYTES)) {
-            waitForKeyFilters(replica);
+            replica.waitForKeyFilters();
             int rowCount = 0;
             while (replica.getStatistic("key_filter_builds_total") == RowFamily.values().length) {
                 assertTrue(rowCount < 10_000_000, "the key filter did not grow");
@@ -605,10 +605,6 @@ final class GroupStateMachineTest {
                     shardTimeMillis, mutations -> mutations.put(createKey(RETAINED, row), value, expiresAtMillis));
             return replica.getMachine().computeChecksum().join();
         }
-    }
-
-    private static void waitForKeyFilters(TestReplica replica) {
-        retryUntil(() -> replica.getStatistic("key_filter_builds_total"), count -> count == RowFamily.values().length);
     }
 
     private static void putRows(TestReplica replica, int kind, int fromRow, int toRow, long expiresAtMillis) {

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state;
 
+import static io.fenceq.store.testing.BlockingStore.retryUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.fenceq.store.Mutations;
@@ -78,6 +79,10 @@ final class TestReplica implements AutoCloseable {
 
     void flushState() {
         machine.flushState().join();
+    }
+
+    void waitForKeyFilters() {
+        retryUntil(() -> getStatistic("key_filter_builds_total"), count -> count == RowFamily.values().length);
     }
 
     long getStatistic(String name) {

@@ -82,7 +82,8 @@ final class WriteBehindQueueTest {
             Thread.sleep(500);
             Mutations.Builder mutations = new Mutations.Builder();
             mutations.put(createKey(1), new byte[resources.getBufferBytes() * 3 / 4], NEVER_EXPIRES);
-            queue.appendMutations(SHARD, mutations.build());
+            byte[] put = mutations.build().getEncoded();
+            queue.appendMutation(SHARD, put, 0, put.length, /* keyHash= */ 1);
 
             queue.paceEntry();
 

@@ -1,0 +1,124 @@
+package io.fenceq.store.raft.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fenceq.store.MutationReader;
+import io.fenceq.store.Mutations;
+import java.nio.ByteBuffer;
+
+/**
+ * The mutations of the latest commits, in a circular array, with counts of the puts that {@link YoungTable}s refer to, which
+ * are called live. A record is a commit's shard (4 bytes), the length of its mutations (4 bytes) and those. For the apply thread.
+ */
+final class YoungRing {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int PAGE_SHIFT = 12;
+
+    private final byte[] bytes;
+    private final ByteBuffer headers;
+
+    /** The number of live puts that start in each page, which spares most records from being parsed again. */
+    private final int[] liveCountsByPage;
+
+    // The records are at oldestOffset <= offset < endOffset or, if wrapOffset is not 0, from oldestOffset to wrapOffset
+    // and then from 0 to endOffset.
+    private int oldestOffset;
+    private int endOffset;
+    private int wrapOffset;
+
+    private int liveCount;
+    private int liveBytes;
+
+    YoungRing(int byteCapacity) {
+        bytes = new byte[byteCapacity];
+        headers = ByteBuffer.wrap(bytes);
+        liveCountsByPage = new int[(byteCapacity >> PAGE_SHIFT) + 1];
+    }
+
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    int getLiveCount() {
+        return liveCount;
+    }
+
+    int getLiveBytes() {
+        return liveBytes;
+    }
+
+    boolean hasSpaceFor(Mutations mutations) {
+        int recordBytes = HEADER_BYTES + mutations.getByteCount();
+        return wrapOffset == 0
+                ? recordBytes <= bytes.length - endOffset || recordBytes <= oldestOffset
+                : recordBytes <= oldestOffset - endOffset;
+    }
+
+    /** Requires {@link #hasSpaceFor}. Returns the offset of the copy of {@code mutations}, which is never 0. */
+    int addRecord(int shard, Mutations mutations) {
+        if (HEADER_BYTES + mutations.getByteCount() > bytes.length - endOffset) {
+            wrapOffset = endOffset;
+            endOffset = 0;
+        }
+        headers.putInt(endOffset, shard).putInt(endOffset + Integer.BYTES, mutations.getByteCount());
+        int offset = endOffset + HEADER_BYTES;
+        mutations.copyTo(bytes, offset);
+        endOffset = offset + mutations.getByteCount();
+        return offset;
+    }
+
+    int getOldestShard() {
+        return headers.getInt(oldestOffset);
+    }
+
+    MutationReader readOldestRecord() {
+        return new MutationReader(bytes, oldestOffset + HEADER_BYTES, getOldestLength());
+    }
+
+    /** Returns false only if the oldest record has no live put. */
+    boolean mayOldestRecordBeLive() {
+        int lastPage = (oldestOffset + HEADER_BYTES + getOldestLength()) >> PAGE_SHIFT;
+        for (int page = oldestOffset >> PAGE_SHIFT; page <= lastPage; page++) {
+            if (liveCountsByPage[page] != 0) return true;
+        }
+        return false;
+    }
+
+    /** Requires that the oldest record has no live put. */
+    void removeOldestRecord() {
+        oldestOffset += HEADER_BYTES + getOldestLength();
+        if (oldestOffset == wrapOffset) {
+            oldestOffset = 0;
+            wrapOffset = 0;
+        } else if (wrapOffset == 0 && oldestOffset == endOffset) {
+            removeAllRecords();
+        }
+    }
+
+    void addLivePut(int offset, int length) {
+        liveCountsByPage[offset >> PAGE_SHIFT]++;
+        liveCount++;
+        liveBytes += length;
+    }
+
+    void removeLivePut(int offset) {
+        liveCountsByPage[offset >> PAGE_SHIFT]--;
+        liveCount--;
+        liveBytes -= MutationReader.getPutLengthAt(bytes, offset);
+    }
+
+    private void removeAllRecords() {
+        checkState(
+                liveCount == 0 && liveBytes == 0,
+                "live puts without a record: liveCount=%s, liveBytes=%s",
+                liveCount,
+                liveBytes);
+        oldestOffset = 0;
+        endOffset = 0;
+        wrapOffset = 0;
+    }
+
+    private int getOldestLength() {
+        return headers.getInt(oldestOffset + Integer.BYTES);
+    }
+}

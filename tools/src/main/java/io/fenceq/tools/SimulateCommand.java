@@ -5,13 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.fenceq.simulation.SeedRunner;
+import io.fenceq.tools.cost.CostCommand;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "simulate", description = "Check the guarantees in a deterministic simulation with faults.")
+@Command(name = "simulate", description = "Check the guarantees in a deterministic simulation with faults.", subcommands = CostCommand.class)
 final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
     private long firstSeed = 1;

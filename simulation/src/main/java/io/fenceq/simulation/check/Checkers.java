@@ -71,6 +71,18 @@ public final class Checkers {
         store.setCommitListener(this::checkCommit);
     }
 
+    private Checkers(Scheduler scheduler, CommittedState state) {
+        this.scheduler = scheduler;
+        this.state = state;
+        noStarvedQueue = new NoStarvedQueue(state, scheduler);
+        invariants = List.of();
+    }
+
+    /** Returns an instance that checks only the rules of streams, and whose state stays empty. */
+    public static Checkers createEmpty(Scheduler scheduler, SimulatedStore store) {
+        return new Checkers(scheduler, new CommittedState(store.getState(), store.getLayout().getShardCount()));
+    }
+
     public void setClocksAccurate(boolean areClocksAccurate) {
         this.areClocksAccurate = areClocksAccurate;
     }
@@ -99,6 +111,7 @@ public final class Checkers {
 
     /** Call when a broker receives {@code request}, and call the result when it responds. */
     public Consumer<Response> observeRequest(String clientName, Request request) {
+        if (invariants.isEmpty()) return response -> {};
         List<EnqueueTaskRequest> enqueues = CommittedState.getEnqueues(request);
         enqueues.forEach(state::recordEnqueue);
         if (request.getCompleteTask().hasNextStep()) state.recordNextStep(request.getCompleteTask());

@@ -40,8 +40,6 @@ public final class SimulatedBroker {
     private static final long MAX_FLUSH_DELAY_NANOS = 300_000;
 
     private static final long OUTPUT_BUDGET_BYTES = 32 << 20;
-    private static final int MAX_GATEWAY_COUNT = 2;
-    private static final int MAX_OWNER_COUNT = 2;
 
     private final Scheduler scheduler;
     private final Checkers checkers;
@@ -78,7 +76,7 @@ public final class SimulatedBroker {
                                 clock,
                                 scheduler.getRandom().split(),
                                 cluster.getStore().connect(brokerNode)))
-                        .limit(scheduler.getRandom().nextInt(1, MAX_OWNER_COUNT + 1))
+                        .limit(scheduler.getRandom().nextInt(1, cluster.maxThreadCount + 1))
                         .toList());
         PeerConnector peers = (owner, listener) -> cluster.getNetwork()
                 .connect(
@@ -93,7 +91,7 @@ public final class SimulatedBroker {
                         peers,
                         scheduler.getRandom().split(),
                         outputBudget))
-                .limit(scheduler.getRandom().nextInt(1, MAX_GATEWAY_COUNT + 1))
+                .limit(scheduler.getRandom().nextInt(1, cluster.maxThreadCount + 1))
                 .toList();
         gateways = core.createGateways(threads, (principal, request, response) -> {});
         roles = ImmutableList.<Role>builder()

@@ -20,6 +20,11 @@ public final class SimulatedCluster {
     /** The shape of a cluster. */
     public record Topology(int brokerCount, int shardCount, int storeGroupCount, BrokerOptions options) {}
 
+    private static final int MAX_THREAD_COUNT = 2;
+
+    /** Each broker draws its numbers of gateways and of owners, from 1 to this. */
+    final int maxThreadCount;
+
     private final Scheduler scheduler;
     private final Topology topology;
     private final Network network;
@@ -28,23 +33,32 @@ public final class SimulatedCluster {
     private final Map<String, SimulatedBroker> brokersByName = new TreeMap<>();
 
     public SimulatedCluster(Scheduler scheduler, Topology topology) {
-        this(scheduler, topology, store -> new Checkers(scheduler, store));
+        this(scheduler, topology, MAX_THREAD_COUNT, store -> new Checkers(scheduler, store));
     }
 
     /** Starts new brokers on a new store that has only {@code keptWrites} of {@code previous}. */
     public SimulatedCluster(SimulatedCluster previous, List<WriteOperation> keptWrites) {
-        this(previous.scheduler, previous.topology, store -> new Checkers(previous.checkers, store));
+        this(previous.scheduler, previous.topology, MAX_THREAD_COUNT, store -> new Checkers(previous.checkers, store));
         store.replayWrites(keptWrites);
     }
 
     private SimulatedCluster(
-            Scheduler scheduler, Topology topology, Function<SimulatedStore, Checkers> checkersFactory) {
+            Scheduler scheduler, Topology topology, int maxThreadCount, Function<SimulatedStore, Checkers> checkersFactory) {
+        this.maxThreadCount = maxThreadCount;
         this.scheduler = scheduler;
         this.topology = topology;
         this.network = new Network(scheduler);
         this.store = new SimulatedStore(scheduler, network, topology.shardCount(), topology.storeGroupCount());
         this.checkers = checkersFactory.apply(store);
         for (int index = 0; index < topology.brokerCount(); index++) startBroker("broker-" + index);
+    }
+
+    /** Each broker has one gateway and one owner. Nothing records or checks the history, so a long load fits into memory. */
+    public static SimulatedCluster createUnchecked(Scheduler scheduler, Topology topology) {
+        return new SimulatedCluster(scheduler, topology, 1, store -> {
+            store.disableHistory();
+            return Checkers.createEmpty(scheduler, store);
+        });
     }
 
     public Scheduler getScheduler() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,13 @@ public final class Network {
     /** Returns the number of packets so far, those of the store included. */
     public long getPacketCount() {
         return packetCount;
+    }
+
+    /** Returns the number of open connections from the nodes whose names match. */
+    public long countConnections(Predicate<String> isClientName) {
+        return clientEndpoints.stream()
+                .filter(endpoint -> !endpoint.isClosed && isClientName.test(endpoint.node.getName()))
+                .count();
     }
 
     long drawLatencyNanos() {

@@ -80,7 +80,7 @@ public final class Node {
         isAlive = false;
     }
 
-    void addExitListener(Runnable listener) {
+    public void addExitListener(Runnable listener) {
         exitListeners.add(listener);
     }
 

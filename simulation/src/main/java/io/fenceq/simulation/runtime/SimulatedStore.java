@@ -59,6 +59,7 @@ public final class SimulatedStore {
     private Function<String, List<Integer>> nearGroupsByNodeName = nodeName -> List.of();
     private double faultRate;
     private boolean isSpaceLow;
+    private boolean hasHistory = true;
     private long uncertainWriteCount;
 
     public SimulatedStore(Scheduler scheduler, Network network, int shardCount, int groupCount) {
@@ -86,6 +87,11 @@ public final class SimulatedStore {
     /** Returns every write that has reached the store, in order. */
     public List<WriteOperation> getAppliedWrites() {
         return appliedWrites;
+    }
+
+    /** Keeps neither past writes nor a lagging replica. Call it before the first write. */
+    public void disableHistory() {
+        hasHistory = false;
     }
 
     public void replayWrites(List<WriteOperation> writes) {
@@ -167,6 +173,7 @@ public final class SimulatedStore {
                 commitListener.accept(commit);
             }
             results.add(result);
+            if (!hasHistory) continue;
             appliedWrites.add(operation);
             unreplicatedWrites.add(operation);
             if (unreplicatedWrites.size() > MAX_REPLICA_LAG) follower.write(unreplicatedWrites.remove());
@@ -246,7 +253,7 @@ public final class SimulatedStore {
             Consumer<List<ReadResult>> once =
                     callOnce(Collections.nCopies(operations.size(), ReadResult.UNAVAILABLE), callback);
             send(group, drawReadDelayNanos(), () -> {
-                boolean isFollower = scheduler.getRandom().nextBoolean();
+                boolean isFollower = hasHistory && scheduler.getRandom().nextBoolean();
                 List<ReadResult> results = operations.stream()
                         .map(operation -> serveRead(operation, isFollower))
                         .toList();

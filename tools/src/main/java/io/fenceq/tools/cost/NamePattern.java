@@ -1,0 +1,45 @@
+package io.fenceq.tools.cost;
+
+import io.fenceq.verification.workload.Workload;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** The names of a workload's queues, and the selectors of its pools. */
+enum NamePattern {
+    /** Each pool subscribes to the prefix of its own namespace, as in {@code bench}. */
+    NAMESPACES,
+    /** Each pool lists the exact names of its queues. */
+    LISTS,
+    /** All queues are in one namespace, so they take the shards round-robin. Each pool subscribes to a longer prefix. */
+    FLAT,
+    /** Every worker subscribes to {@code *}. */
+    WILDCARD;
+
+    String getQueueName(Workload workload, int queueIndex) {
+        return getPrefix(queueIndex % workload.workers().poolCount()) + queueIndex;
+    }
+
+    List<String> listSelectors(Workload workload, int poolIndex) {
+        return switch (this) {
+            case NAMESPACES, FLAT -> List.of(getPrefix(poolIndex) + "*");
+            case WILDCARD -> List.of("*");
+            case LISTS ->
+                IntStream.iterate(
+                                poolIndex,
+                                index -> index < workload.queues().count(),
+                                index -> index + workload.workers().poolCount())
+                        .mapToObj(index -> getQueueName(workload, index))
+                        .toList();
+        };
+    }
+
+    private String getPrefix(int poolIndex) {
+        return "cost.p" + poolIndex + (this == FLAT ? "-" : ".");
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -47,6 +47,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Failover of a whole machine](machine-failover.md) | Elections and membership without serial timeouts |
 | [Leaving a slow machine](slow-machines.md) | Detecting a slow network, disk or CPU, and moving the work |
 | [Scale](scale.md) | Hundreds of brokers, and several replica sets |
+| [Namespaces and links on demand](namespaces.md) | Frames per task that do not grow with the cluster |
 | [Where a failover's time goes at peak load](failover-under-load.md) | Compilation, group look-ups and reconnections |
 | [Warm-up](warm-up.md) | A cold JVM that takes shards under load |
 | [The nodes' garbage collector](jvm-options.md) | Collector pauses |

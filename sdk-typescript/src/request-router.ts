@@ -5,7 +5,6 @@ import type { LinkOpener } from "./grpc-link.js";
 import type { ClientSettings } from "./options.js";
 import type { BrokerIdentity, QueueShards, Request, ServerFrame, ShardOwners } from "./protocol.js";
 
-const MAX_OWNER_CONNECTIONS = 32;
 const IDLE_TIMEOUT_MILLIS = 60_000;
 const MAX_CACHED_QUEUES = 200_000;
 
@@ -68,8 +67,7 @@ export class RequestRouter {
   }
 
   private addConnection(owner: BrokerIdentity): OwnerConnection | undefined {
-    if (this.connectionsByBrokerName.size === MAX_OWNER_CONNECTIONS || !this.settings.allowsHint(owner))
-      return undefined;
+    if (!this.settings.allowsHint(owner)) return undefined;
     const connection = this.createConnection(() => {
       direct.idleMillis += TICK_MILLIS;
       if (direct.idleMillis < IDLE_TIMEOUT_MILLIS || connection.hasRequests()) return;

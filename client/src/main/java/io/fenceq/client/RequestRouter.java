@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * connected, and otherwise to any broker. Order does not depend on the choice: a key has one unresolved request.
  */
 final class RequestRouter {
-    static final int MAX_OWNER_CONNECTIONS = 32;
     static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
     private static final int MAX_CACHED_QUEUES = 200_000;
@@ -71,7 +70,7 @@ final class RequestRouter {
         if (defaultConnection.isConnectedTo(owner)) return defaultConnection;
         OwnerConnection direct = connectionsByBrokerName.get(owner.getName());
         if (direct == null) {
-            if (connectionsByBrokerName.size() == MAX_OWNER_CONNECTIONS || !options.allowsHint(owner)) return null;
+            if (!options.allowsHint(owner)) return null;
             direct = new OwnerConnection(owner.getName());
             connectionsByBrokerName.put(owner.getName(), direct);
         }

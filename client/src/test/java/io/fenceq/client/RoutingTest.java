@@ -142,12 +142,12 @@ class RoutingTest {
     }
 
     @Test
-    void boundsAndClosesOwnerConnections() {
+    void connectsToEveryOwnerAndClosesIdleConnections() {
         ScriptedStream first = startProducer(OPTIONS, IntStream.range(2, 100).toArray());
         first.isSilent = false;
         for (int index = 0; index < 1_000; index++) enqueueTask("account-" + index, "charge");
         first.takeRequests().forEach(first::accept);
-        assertEquals(1 + RequestRouter.MAX_OWNER_CONNECTIONS, environment.streams.size());
+        assertEquals(1 + 98, environment.streams.size());
 
         environment.advance(RequestRouter.IDLE_TIMEOUT_MILLIS);
         int streamCount = environment.streams.size();

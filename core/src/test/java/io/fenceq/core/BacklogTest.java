@@ -112,7 +112,8 @@ class BacklogTest {
                 /* maxPendingEnqueues= */ 4096,
                 /* maxPendingBytes= */ 64 << 20,
                 /* maxLeases= */ 4096,
-                /* loadResolution= */ 1_000);
+                /* loadResolution= */ 1_000,
+                /* maxFullMeshSize= */ 16);
     }
 
     private static long countPointReads(List<ReadOperation> reads, byte table) {

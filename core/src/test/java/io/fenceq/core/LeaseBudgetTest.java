@@ -25,7 +25,8 @@ class LeaseBudgetTest {
             /* maxPendingEnqueues= */ 4096,
             /* maxPendingBytes= */ 64 << 20,
             /* maxLeases= */ MAX_LEASES,
-            /* loadResolution= */ 1_000));
+            /* loadResolution= */ 1_000,
+            /* maxFullMeshSize= */ 16));
 
     /** The queues stall one after another, so each takes all that it can get. */
     @ParameterizedTest

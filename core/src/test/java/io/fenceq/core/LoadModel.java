@@ -64,7 +64,8 @@ final class LoadModel implements Clock {
             /* maxPendingEnqueues= */ 16_384,
             /* maxPendingBytes= */ 64 << 20,
             /* maxLeases= */ 16_384,
-            /* loadResolution= */ 1_000);
+            /* loadResolution= */ 1_000,
+            /* maxFullMeshSize= */ 16);
 
     private final TreeMap<Long, Queue<Runnable>> actionsByNanos = new TreeMap<>();
     private final SplittableRandom random;

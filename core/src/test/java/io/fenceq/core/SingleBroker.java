@@ -73,7 +73,8 @@ final class SingleBroker implements Clock {
             /* maxPendingEnqueues= */ 4096,
             /* maxPendingBytes= */ 64 << 20,
             /* maxLeases= */ 4096,
-            /* loadResolution= */ 1_000);
+            /* loadResolution= */ 1_000,
+            /* maxFullMeshSize= */ 16);
 
     static final int SHARD_COUNT = 8;
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.client.WorkerOptions;
+import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
@@ -90,14 +91,17 @@ class ManyBrokersScenarioTest {
 
         request = Request.newBuilder();
         request.getLeaseTasksBuilder().addQueues("other");
-        Network network = scenario.cluster.getNetwork();
-        long firstPacketCount = network.getPacketCount();
+        Set<String> subscribedOwners = new HashSet<>();
+        scenario.cluster.getNetwork().setFrameObserver((from, to, frame) -> {
+            if (frame instanceof GatewayFrame gatewayFrame
+                    && gatewayFrame.getSubscriptionsList().stream()
+                            .anyMatch(pool -> pool.getSelectorsList().contains("other"))) subscribedOwners.add(to);
+        });
         for (SimulatedBroker broker : scenario.cluster.getBrokers()) {
             var unused = scenario.submit(broker, request);
         }
         scenario.scheduler.runFor(200 * MILLI);
-        long packetsPerPool = (network.getPacketCount() - firstPacketCount) / BROKER_COUNT;
-        assertTrue(packetsPerPool < BROKER_COUNT, "packetsPerPool=" + packetsPerPool);
+        assertEquals(1, subscribedOwners.size(), subscribedOwners::toString);
     }
 
     @Test

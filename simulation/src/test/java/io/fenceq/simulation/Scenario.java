@@ -53,7 +53,8 @@ final class Scenario {
             /* maxPendingEnqueues= */ 10_000,
             /* maxPendingBytes= */ 1 << 20,
             /* maxLeases= */ 1_000,
-            /* loadResolution= */ 20);
+            /* loadResolution= */ 20,
+            /* maxFullMeshSize= */ 16);
 
     final Scheduler scheduler = new Scheduler(42, null);
     final SimulatedCluster cluster;

@@ -12,7 +12,10 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "simulate", description = "Check the guarantees in a deterministic simulation with faults.", subcommands = CostCommand.class)
+@Command(
+        name = "simulate",
+        description = "Check the guarantees in a deterministic simulation with faults.",
+        subcommands = CostCommand.class)
 final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--first-seed", description = "Default: ${DEFAULT-VALUE}.")
     private long firstSeed = 1;

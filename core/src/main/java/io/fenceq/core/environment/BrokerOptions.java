@@ -18,6 +18,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param maxPendingBytes the size of those enqueues, and again of the hand-outs that await their commit
  * @param maxLeases leased tasks of typical size, beyond which only a queue without a lease gets one
  * @param loadResolution requests per second. Placement ignores a smaller load, and a smaller change of load.
+ * @param maxFullMeshSize up to this many brokers, a gateway with workers has a link to every owner, and subscribes a prefix at
+ *     each. A larger cluster opens links on demand. All brokers need the same value.
  */
 public record BrokerOptions(
         int idBlockSize,
@@ -30,7 +32,8 @@ public record BrokerOptions(
         int maxPendingEnqueues,
         long maxPendingBytes,
         int maxLeases,
-        int loadResolution) {
+        int loadResolution,
+        int maxFullMeshSize) {
     public static final int MAX_ID_BLOCK_SIZE = 1 << 20;
 
     public BrokerOptions {
@@ -52,7 +55,8 @@ public record BrokerOptions(
                 Math.max(1, (int) (factor * maxPendingEnqueues)),
                 (long) (factor * (double) maxPendingBytes),
                 Math.max(1, (int) (factor * maxLeases)),
-                loadResolution);
+                loadResolution,
+                maxFullMeshSize);
     }
 
     /** Returns how many idle partitions a shard keeps resident, which is so few that their rows fit into one page. */
@@ -79,6 +83,7 @@ public record BrokerOptions(
                 /* maxPendingEnqueues= */ (int) Math.min(32_768, heapBytes / 32_768),
                 /* maxPendingBytes= */ Math.min(64 << 20, heapBytes / 32),
                 /* maxLeases= */ (int) (heapBytes / 8192),
-                /* loadResolution= */ 300);
+                /* loadResolution= */ 300,
+                /* maxFullMeshSize= */ 16);
     }
 }

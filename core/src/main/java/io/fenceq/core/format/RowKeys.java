@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * catalog                            CatalogRecord; in other shards, only the ID of a replay that has ended
  * queueName/{name}                   QueueDescriptor
  * groupName/{name}                   GroupRecord
+ * namespace/{name}                   NamespaceRecord
  * rateLimitName/{name}               RateLimitRecord
  * bucket/{name}                      BucketRecord of a shared rate limit
  * </pre>
@@ -70,6 +71,7 @@ public final class RowKeys {
     public static final byte DETACHED_BODY = 0x0c;
     public static final byte LABELS = 0x0d;
     public static final byte RATE_LIMIT_NAME = 0x30;
+    public static final byte NAMESPACE = 0x31;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;
 

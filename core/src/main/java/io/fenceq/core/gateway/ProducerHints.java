@@ -72,9 +72,10 @@ final class ProducerHints {
         else sendFurtherRoutes();
     }
 
+    /** In a large cluster, the owners are a large message, and each of a producer's many streams would repeat a change. */
     @SuppressWarnings("ReferenceEquality") // AdvertisedOwners keeps the instance while the owners are equal.
     private void sendOwnersIfDue(boolean isForwarded) {
-        if (sentOwners == null && !isForwarded) return;
+        if (!isForwarded && (sentOwners == null || !router.membership.hasFullMesh())) return;
         ShardOwners owners = advertisedOwners.getShardOwners();
         long ageNanos = router.context.getNanos() - ownersSentNanos;
         boolean isDue = owners == sentOwners

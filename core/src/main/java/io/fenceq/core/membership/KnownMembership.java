@@ -67,7 +67,17 @@ public final class KnownMembership {
         return snapshot.placement().listOwnerThreads(member);
     }
 
-    /** Returns the owners that wait for a link from this broker before theirs takes shards. */
+    /** Returns whether the cluster is so small that every gateway with workers keeps a link to every owner. */
+    public boolean hasFullMesh() {
+        return getView().members().size() <= context.options.maxFullMeshSize();
+    }
+
+    /** Returns whether {@code standbyMember} waits for a link from this broker before it takes shards. */
+    public boolean isWitnessOf(Member standbyMember) {
+        return snapshot.placement().isWitness(incarnation, standbyMember.incarnation());
+    }
+
+    /** Returns the first owner of each broker in standby. */
     public List<OwnerThread> getStandbyOwners() {
         return snapshot.placement().standbyOwners;
     }

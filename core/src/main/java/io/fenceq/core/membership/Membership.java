@@ -139,12 +139,12 @@ public final class Membership {
     }
 
     /**
-     * Returns whether a serving broker has neither connected to this one nor reported that it cannot. After such a
+     * Returns whether a serving witness has neither connected to this one nor reported that it cannot. After such a
      * report, {@link BrokenLinks} excludes one of the two as soon as this one asks for shards.
      */
     boolean hasUnconnectedPeer() {
         return placement.peers.stream()
-                .anyMatch(peer -> peer.getIncarnation() != self.incarnation()
+                .anyMatch(peer -> placement.isWitness(peer.getIncarnation(), self.incarnation())
                         && !peer.member().isDraining()
                         && !placement.isExcluded(peer.getIncarnation())
                         && !owners.hasLinkFrom(peer.getIncarnation())

@@ -2,10 +2,13 @@ package io.fenceq.core.membership;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.math.IntMath;
 import io.fenceq.core.membership.RendezvousHash.Candidate;
 import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
 import io.fenceq.store.StoreLayout;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.math.RoundingMode;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Placement {
     /** A broker takes its shards, and hands them over, in up to this many steps. */
     static final int STEP_COUNT = 16;
+
+    private static final int MAX_MEAN_WITNESS_COUNT = 16;
 
     static final Placement EMPTY = new Placement(List.of(), new StoreLayout(0, 1, List.of()), Map.of());
 
@@ -104,6 +109,17 @@ public final class Placement {
 
     List<OwnerThread> listOwnerThreads(Member member) {
         return threadsByIncarnation.getOrDefault(member.incarnation(), List.of());
+    }
+
+    /**
+     * Returns whether a broker in standby waits for a link from the broker {@code incarnation}. These witnesses are all others
+     * among up to 16 brokers, and otherwise 8 to 16 on average, which change only when the cluster's size doubles or halves.
+     */
+    boolean isWitness(long incarnation, long standbyIncarnation) {
+        int stride = IntMath.ceilingPowerOfTwo(
+                Math.max(1, IntMath.divide(peers.size(), MAX_MEAN_WITNESS_COUNT, RoundingMode.UP)));
+        return incarnation != standbyIncarnation
+                && HashCommon.murmurHash3(incarnation - standbyIncarnation) % stride == 0;
     }
 
     /** Returns whether a member has no shards because of broken links. */

@@ -4,10 +4,12 @@ import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.admission.EnqueueTarget;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.PendingRequestLimit;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.lease.LeaseAcquisition;
 import io.fenceq.core.metrics.CoreMetrics.Latency;
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.Shard;
@@ -138,9 +140,15 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
         countAsOwned(isOpen());
         owner.context.metrics.recordLatency(Latency.TAKEOVER, owner.context.getNanos() - acquisitionStartNanos);
         holdTimer.cancel();
+        if (id == Context.CATALOG_SHARD && isOpen()) owner.catalogWatches.onCatalogOpened(openedShard);
         for (ShardCall held; (held = heldRequests.poll()) != null; ) {
             RequestOperations.startRequest(openedShard, held);
         }
+    }
+
+    @Override
+    public void onQueueCreated(QueueDescriptor queue) {
+        owner.catalogWatches.onQueueCreated(queue);
     }
 
     @Override

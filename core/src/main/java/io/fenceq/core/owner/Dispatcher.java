@@ -87,7 +87,7 @@ final class Dispatcher {
 
     void reportDeletion(QueuePartition partition) {
         for (Selector selector : index.findSelectors(partition.getQueueName())) {
-            // A pool with a prefix is subscribed at every owner already.
+            // The catalog tells a pool with a prefix where a queue is created again.
             if (Selectors.isPrefix(selector.text)) continue;
             listSubscribers(selector)
                     .forEach(subscriber -> subscriber.connection.append().addOutdatedPoolIds(subscriber.poolId));

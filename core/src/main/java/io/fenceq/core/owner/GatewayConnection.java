@@ -113,7 +113,9 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
             isRegistered = true;
         }
         for (PoolSubscription pool : frame.getSubscriptionsList()) {
-            subscribersByPoolId.put(pool.getPoolId(), owner.dispatcher.subscribe(this, pool));
+            Subscriber subscriber = owner.dispatcher.subscribe(this, pool);
+            subscribersByPoolId.put(pool.getPoolId(), subscriber);
+            owner.catalogWatches.addSubscriber(subscriber);
         }
         for (Pull pull : frame.getPullsList()) {
             var pendingPull = new PendingPull(owner.dispatcher, getSubscriber(pull.getPoolId()), pull);
@@ -143,11 +145,12 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
             OwnerFrame.Builder answer = append().addAnsweredProbeIds(probe.getProbeId());
             if (hasTasks) answer.addProbeIdsWithTasks(probe.getProbeId());
             if (!probe.getShardsList().stream().allMatch(owner::isShardOpen)
+                    || (probe.getAwaitsPoolShards() && !owner.catalogWatches.isComplete(subscriber))
                     || probe.getSessionIdsList().stream().anyMatch(owner::maySendNotice))
                 answer.addIncompleteProbeIds(probe.getProbeId());
         }
         for (long poolId : frame.getClosedPoolIdsList()) {
-            owner.dispatcher.unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));
+            unsubscribe(requireNonNull(subscribersByPoolId.remove(poolId)));
         }
         for (long sessionId : frame.getResumedSessionIdsList()) owner.reportMovedSession(sessionId, this);
         if (frame.hasUnreachablePeers()) {
@@ -166,10 +169,15 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
     void close() {
         writer.close();
         List.copyOf(pullsById.values()).forEach(PendingPull::withdraw);
-        subscribersByPoolId.values().forEach(owner.dispatcher::unsubscribe);
+        subscribersByPoolId.values().forEach(this::unsubscribe);
         subscribersByPoolId.clear();
         if (isRegistered) owner.removeConnection(gatewayId);
         isRegistered = false;
+    }
+
+    private void unsubscribe(Subscriber subscriber) {
+        owner.dispatcher.unsubscribe(subscriber);
+        owner.catalogWatches.removeSubscriber(subscriber);
     }
 
     private Subscriber getSubscriber(long poolId) {

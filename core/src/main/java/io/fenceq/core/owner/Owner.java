@@ -59,6 +59,7 @@ public final class Owner {
     final KnownMembership membership;
     final ShardResources resources;
     final Dispatcher dispatcher;
+    final CatalogWatches catalogWatches;
     final PendingRequestLimit admission;
     final AdmissionControl admissionControl;
     final FrameWriter.Outbox outbox;
@@ -95,6 +96,7 @@ public final class Owner {
         reporter = new OwnerReporter(context, this::listOpenShards, resources.partitions.evictedQueues);
         appliedView = membership.getView();
         membership.addListener(this::applyPlacement);
+        catalogWatches = new CatalogWatches(this);
         new StoreGroupMonitor(context, pipelines, membership::isViewFresh, new StoreGroupListener()).start();
     }
 

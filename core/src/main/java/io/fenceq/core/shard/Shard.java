@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
     public final Context context;
     public final ShardResources resources;
-    final ShardListener listener;
+    public final ShardListener listener;
     public final Tenure tenure;
     public final ShardReader reader;
     public final OperationScheduler operations;

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard;
 
+import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.shard.partition.PartitionListener;
 import io.fenceq.core.shard.partition.QueuePartition;
@@ -14,4 +15,7 @@ public interface ShardListener extends PartitionListener {
 
     /** A committed lease whose hand-out may have been lost. */
     void onLeaseNotice(QueuePartition partition, SessionNotice notice);
+
+    /** The catalog has added {@code queue} to its open batch. */
+    void onQueueCreated(QueueDescriptor queue);
 }

@@ -34,6 +34,9 @@ public final class ShardResources {
             .maximumSize(MAX_PERMITTED_SCOPES)
             .build();
 
+    /** The latest time that the catalog has given to a gateway for reading a page of queues ahead. */
+    public long lastReadAheadTurnNanos;
+
     /** {@code evictionListener} receives each queue whose {@link EvictedQueue#hasDispatchableTasks} may have changed. */
     public ShardResources(Context context, StorePipelines pipelines, Consumer<EvictedQueue> evictionListener) {
         this.context = context;

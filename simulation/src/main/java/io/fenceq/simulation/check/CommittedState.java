@@ -204,7 +204,12 @@ public final class CommittedState {
 
     private void putRow(CommittedShard shard, byte[] key, byte[] value) {
         switch (key[0]) {
-            case RowKeys.DATA_LOSS, RowKeys.CATALOG, RowKeys.GROUP_NAME, RowKeys.TOMBSTONE, RowKeys.LABELS -> {}
+            case RowKeys.DATA_LOSS,
+                    RowKeys.CATALOG,
+                    RowKeys.GROUP_NAME,
+                    RowKeys.NAMESPACE,
+                    RowKeys.TOMBSTONE,
+                    RowKeys.LABELS -> {}
             case RowKeys.RATE_LIMIT_NAME -> {
                 RateLimitRecord limit = parse(RateLimitRecord.parser(), value);
                 rateLimitsByName.put(limit.getName(), limit);

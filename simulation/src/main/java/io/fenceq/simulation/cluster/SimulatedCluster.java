@@ -43,7 +43,10 @@ public final class SimulatedCluster {
     }
 
     private SimulatedCluster(
-            Scheduler scheduler, Topology topology, int maxThreadCount, Function<SimulatedStore, Checkers> checkersFactory) {
+            Scheduler scheduler,
+            Topology topology,
+            int maxThreadCount,
+            Function<SimulatedStore, Checkers> checkersFactory) {
         this.maxThreadCount = maxThreadCount;
         this.scheduler = scheduler;
         this.topology = topology;

@@ -20,8 +20,9 @@ import picocli.CommandLine.Option;
 /** Prints a {@link CostSimulation.Report} as JSON. */
 @Command(
         name = "cost",
-        description = "Count the frames per task and the links of a workload on simulated brokers. The warm-up is 15 s and"
-                + " the measured time 3 s, unless an option sets them.",
+        description =
+                "Count the frames per task and the links of a workload on simulated brokers. The warm-up is 15 s and"
+                        + " the measured time 3 s, unless an option sets them.",
         sortOptions = false)
 public final class CostCommand implements Callable<Integer> {
     private static final int MAX_BROKER_COUNT = 4_096;

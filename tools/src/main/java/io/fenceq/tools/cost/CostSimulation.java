@@ -62,7 +62,10 @@ final class CostSimulation {
         cluster = SimulatedCluster.createUnchecked(
                 scheduler,
                 new SimulatedCluster.Topology(
-                        brokerCount, SHARD_COUNT, Math.min(brokerCount, MAX_STORE_GROUP_COUNT), BrokerOptions.getDefaults()));
+                        brokerCount,
+                        SHARD_COUNT,
+                        Math.min(brokerCount, MAX_STORE_GROUP_COUNT),
+                        BrokerOptions.getDefaults()));
         load = new SimulatedLoad(cluster, workload, namePattern);
     }
 
@@ -75,20 +78,24 @@ final class CostSimulation {
         cluster.getNetwork().setFrameObserver(frames);
         load.setLatencyListener(latencyNanos::add);
         storeRequestCount = 0;
-        if (restartsBroker) restartBroker(cluster.getBrokers().get(cluster.getTopology().brokerCount() - 1));
+        if (restartsBroker)
+            restartBroker(cluster.getBrokers().get(cluster.getTopology().brokerCount() - 1));
         scheduler.runFor(workload.measuredSeconds() * SECOND);
         cluster.getNetwork().setFrameObserver((from, to, frame) -> {});
         load.setLatencyListener(nanos -> {});
-        checkArgument(!latencyNanos.isEmpty(), "no task was handed out in measuredSeconds=%s", workload.measuredSeconds());
+        checkArgument(
+                !latencyNanos.isEmpty(), "no task was handed out in measuredSeconds=%s", workload.measuredSeconds());
         double taskCount = latencyNanos.size();
         double storeRequestsPerTask = storeRequestCount / taskCount;
         long linkCount = cluster.getNetwork().countConnections(name -> name.startsWith("broker-"));
-        double slotCount = (double) workload.workers().count() * workload.workers().slotCount();
+        double slotCount =
+                (double) workload.workers().count() * workload.workers().slotCount();
         double busySlotFraction = load.getBusySlotCount() / slotCount;
 
         load.stopProducers();
         scheduler.runUntil(() -> load.getUnhandledTaskCount() == 0, workload.drainTimeoutSeconds() * SECOND);
-        Map<Integer, Double> percentiles = Quantiles.percentiles().indexes(50, 99, 100).compute(latencyNanos);
+        Map<Integer, Double> percentiles =
+                Quantiles.percentiles().indexes(50, 99, 100).compute(latencyNanos);
         return new Report(
                 cluster.getTopology().brokerCount(),
                 latencyNanos.size(),
@@ -97,9 +104,10 @@ final class CostSimulation {
                 roundFigure(storeRequestsPerTask),
                 linkCount,
                 roundFigure(busySlotFraction),
-                percentiles.entrySet().stream().collect(ImmutableMap.toImmutableMap(
-                        entry -> entry.getKey() == 100 ? "max" : "p" + entry.getKey(),
-                        entry -> roundFigure(entry.getValue() / MILLI))),
+                percentiles.entrySet().stream()
+                        .collect(ImmutableMap.toImmutableMap(
+                                entry -> entry.getKey() == 100 ? "max" : "p" + entry.getKey(),
+                                entry -> roundFigure(entry.getValue() / MILLI))),
                 load.getUnhandledTaskCount(),
                 Maps.transformValues(frames.peerFrameCountsByField, count -> roundFigure(count / taskCount)));
     }
@@ -109,7 +117,8 @@ final class CostSimulation {
         checkState(scheduler.runUntil(cluster::isSettled, START_TIMEOUT_NANOS), "the brokers did not settle");
         load.createQueues();
         cluster.getNetwork().setConnectionDelayNanos(HOP_NANOS);
-        cluster.getStore().setWriteInterceptor((name, operations, delivery) -> delayStoreRequest(HOPS_PER_WRITE, delivery));
+        cluster.getStore()
+                .setWriteInterceptor((name, operations, delivery) -> delayStoreRequest(HOPS_PER_WRITE, delivery));
         cluster.getStore().setReadResultInterceptor((name, operations, delivery) -> delayStoreRequest(1, delivery));
         load.startWorkers();
         scheduler.runFor(SECOND);
@@ -123,7 +132,9 @@ final class CostSimulation {
     }
 
     private void restartBroker(SimulatedBroker broker) {
-        broker.getNode().addExitListener(() -> scheduler.schedule(0, () -> cluster.startBroker(broker.getNode().getName())));
+        broker.getNode()
+                .addExitListener(() -> scheduler.schedule(
+                        0, () -> cluster.startBroker(broker.getNode().getName())));
         broker.stopGracefully();
     }
 

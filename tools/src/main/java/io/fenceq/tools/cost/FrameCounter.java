@@ -22,7 +22,9 @@ final class FrameCounter implements Network.FrameObserver {
             return;
         }
         peerFrameCount++;
-        frame.getAllFields().keySet().forEach(field -> peerFrameCountsByField.merge(field.getJsonName(), 1L, Long::sum));
+        frame.getAllFields()
+                .keySet()
+                .forEach(field -> peerFrameCountsByField.merge(field.getJsonName(), 1L, Long::sum));
         // Every frame of an owner has these.
         peerFrameCountsByField.remove("viewVersion");
         peerFrameCountsByField.remove("ownerTimeMillis");

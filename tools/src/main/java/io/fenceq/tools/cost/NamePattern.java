@@ -11,7 +11,7 @@ enum NamePattern {
     NAMESPACES,
     /** Each pool lists the exact names of its queues. */
     LISTS,
-    /** All queues are in one namespace, so they take the shards round-robin. Each pool subscribes to a longer prefix. */
+    /** All queues are in one namespace, and take the shards in random order. So each pool's prefix is at most owners. */
     FLAT,
     /** Every worker subscribes to {@code *}. */
     WILDCARD;

@@ -22,11 +22,15 @@ import io.fenceq.verification.history.TaskDescription;
 import io.fenceq.verification.workload.ArrivalSchedule;
 import io.fenceq.verification.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A workload's arrivals and handlers on the Java SDK. Payloads are empty, and no handler fails. */
 final class SimulatedLoad {
@@ -65,7 +69,12 @@ final class SimulatedLoad {
     }
 
     void createQueues() {
-        for (int index = 0; index < workload.queues().count(); index++) {
+        List<Integer> indexes =
+                IntStream.range(0, workload.queues().count()).boxed().collect(Collectors.toCollection(ArrayList::new));
+        // In index order, a round-robin placement gives a pool only every n-th shard.
+        if (namePattern == NamePattern.FLAT)
+            Collections.shuffle(indexes, new Random(scheduler.getRandom().nextLong()));
+        for (int index : indexes) {
             Request.Builder request = Request.newBuilder();
             request.getCreateQueueBuilder()
                     .setQueue(namePattern.getQueueName(workload, index))
@@ -75,7 +84,10 @@ final class SimulatedLoad {
                     .setLeaseMillis(workload.queues().leaseMillis());
             CompletableFuture<Response> response = cluster.getBroker("broker-0").submit("operator", request.build());
             checkState(scheduler.runUntil(response::isDone, CREATION_TIMEOUT_NANOS), "queue %s got no answer", index);
-            checkArgument(response.join().hasCreateQueue(), "%s", response.join().getProblem().getDetail());
+            checkArgument(
+                    response.join().hasCreateQueue(),
+                    "%s",
+                    response.join().getProblem().getDetail());
         }
     }
 
@@ -85,7 +97,8 @@ final class SimulatedLoad {
             var client = new SimulatedClient(cluster, "worker-" + index);
             var session = new WorkerSession(
                     client,
-                    createOptions(index / workers.poolCount() + index % workers.poolCount() * (workers.count() / workers.poolCount())),
+                    createOptions(index / workers.poolCount()
+                            + index % workers.poolCount() * (workers.count() / workers.poolCount())),
                     namePattern.listSelectors(workload, index % workers.poolCount()),
                     WorkerOptions.getDefaults().withConcurrency(workers.slotCount()),
                     task -> handleTask(client, task));
@@ -108,10 +121,12 @@ final class SimulatedLoad {
     }
 
     private ClientOptions createOptions(int clientIndex) {
-        return clientOptions.withPreferredAddress("broker-" + clientIndex % cluster.getTopology().brokerCount() + ":1");
+        return clientOptions.withPreferredAddress(
+                "broker-" + clientIndex % cluster.getTopology().brokerCount() + ":1");
     }
 
-    private void scheduleArrival(ArrivalSchedule.Cursor cursor, List<SimulatedClient> clients, List<Producer> producers) {
+    private void scheduleArrival(
+            ArrivalSchedule.Cursor cursor, List<SimulatedClient> clients, List<Producer> producers) {
         int producerIndex = cursor.moveToNextArrival();
         TaskDescription task = cursor.createTask();
         scheduler.schedule(task.scheduledNanos() - scheduler.getTimeNanos(), () -> {
@@ -125,7 +140,9 @@ final class SimulatedLoad {
             dueNanosByTaskKey.put(request.getTaskKey(), task.scheduledNanos() + task.delayMillis() * MILLI);
             // The task of a failed enqueue stays unhandled.
             clients.get(producerIndex)
-                    .execute(() -> producers.get(producerIndex).enqueueTask(request.build(), new CompletableFuture<EnqueueTaskResponse>()));
+                    .execute(() -> producers
+                            .get(producerIndex)
+                            .enqueueTask(request.build(), new CompletableFuture<EnqueueTaskResponse>()));
             scheduleArrival(cursor, clients, producers);
         });
     }

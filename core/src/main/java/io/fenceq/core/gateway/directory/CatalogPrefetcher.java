@@ -1,6 +1,5 @@
 package io.fenceq.core.gateway.directory;
 
-import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.access.Principal;
@@ -24,9 +23,6 @@ public final class CatalogPrefetcher {
     private static final int MISSES_PER_PAGE = 4;
     private static final int PAGE_SIZE = 256;
 
-    /** Multiplied by the number of brokers, so that the load on the catalog's owner does not grow with the cluster. */
-    private static final long PAGE_INTERVAL_NANOS = 10 * MILLISECOND;
-
     private static final long SCAN_INTERVAL_NANOS = 60 * SECOND;
 
     private final Router router;
@@ -46,7 +42,9 @@ public final class CatalogPrefetcher {
         return routes;
     }
 
-    void recordMiss() {
+    /** In a large cluster, a page has hardly any route for a gateway that gets only the enqueues of its own shards. */
+    void recordMiss(QueueRoute route) {
+        if (!router.membership.hasFullMesh() && hasLocalPartition(route)) return;
         if (++missCount < MISSES_PER_PAGE || router.context.getNanos() < nextPageNanos) return;
         missCount = 0;
         var call = new Call(router.context, Principal.ANONYMOUS, failure -> {});
@@ -56,8 +54,14 @@ public final class CatalogPrefetcher {
                 call,
                 ShardRequest.newBuilder()
                         .setShard(Context.CATALOG_SHARD)
+                        .setIsReadAhead(true)
                         .setRequest(Request.newBuilder().setListQueues(listing)),
                 this::addPage);
+    }
+
+    private boolean hasLocalPartition(QueueRoute route) {
+        return router.findOwners(QueueRoute.listShards(List.of(route))).stream()
+                .anyMatch(owner -> owner.member().incarnation() == router.membership.getIncarnation());
     }
 
     private void addPage(ShardResponse page) {
@@ -73,7 +77,6 @@ public final class CatalogPrefetcher {
             pageToken = queue.getName();
         }
         if (!hasMore) pageToken = "";
-        int brokerCount = router.membership.getView().members().size();
-        nextPageNanos = router.context.getNanos() + (hasMore ? brokerCount * PAGE_INTERVAL_NANOS : SCAN_INTERVAL_NANOS);
+        nextPageNanos = router.context.getNanos() + (hasMore ? page.getNextPageDelayNanos() : SCAN_INTERVAL_NANOS);
     }
 }

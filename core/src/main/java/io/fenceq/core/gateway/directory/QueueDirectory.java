@@ -315,7 +315,7 @@ public final class QueueDirectory {
             QueueRoute route = toRoute(queue.get());
             for (Waiter waiter : waiters) waiter.onRoute.accept(route);
             for (Waiter waiter : laterWaiters) waiter.onRoute.accept(route);
-            prefetcher.recordMiss();
+            prefetcher.recordMiss(route);
         });
     }
 

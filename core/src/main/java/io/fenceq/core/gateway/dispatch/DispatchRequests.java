@@ -6,10 +6,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The pulls and probes that await an answer on one link. */
+/** The subscriptions of one link, and the pulls and probes that await an answer on it. */
 final class DispatchRequests implements OwnerLink.Attachment {
     final Long2ObjectMap<OutstandingPull> pullsById = new Long2ObjectLinkedOpenHashMap<>();
     final Map<Long, PollProbes> pollsByProbeId = new LinkedHashMap<>();
+    int subscriptionCount;
 
     static DispatchRequests of(OwnerLink link) {
         return (DispatchRequests) link.attachment;
@@ -18,5 +19,10 @@ final class DispatchRequests implements OwnerLink.Attachment {
     @Override
     public boolean isIdle() {
         return pullsById.isEmpty() && pollsByProbeId.isEmpty();
+    }
+
+    @Override
+    public boolean hasSubscriptions() {
+        return subscriptionCount > 0;
     }
 }

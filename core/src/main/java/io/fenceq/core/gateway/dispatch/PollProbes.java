@@ -3,6 +3,7 @@ package io.fenceq.core.gateway.dispatch;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.OwnerLink;
@@ -33,9 +34,10 @@ final class PollProbes {
     private final long expectedQueueId;
     private final Timers.Timer retryTimer;
 
-    /** Null if the poll has a prefix, and so concerns all shards. */
+    /** Null if the poll has a prefix, and so concerns all shards of its pool. */
     private @Nullable List<QueueRoute> routes;
 
+    private BitSet probedShards = new BitSet();
     private List<Long> sessionIds = List.of();
 
     /** See {@link Probe#getOverdueSessionId}. */
@@ -72,7 +74,7 @@ final class PollProbes {
     /** Subscribes the pool at the owners of the poll's queues, and returns their number. */
     int subscribeAtOwners() {
         if (routes == null) return pool.subscriptions.getLinks().size();
-        var owners = pools.router.findOwners(routes);
+        var owners = pools.router.findOwners(findShards());
         owners.forEach(pool.subscriptions::subscribeAtOwner);
         return owners.size();
     }
@@ -100,7 +102,8 @@ final class PollProbes {
         needsRepeat = false;
         hasMissedShard = false;
         Map<OwnerThread, Probe.Builder> probesByOwner = new LinkedHashMap<>();
-        findShards().stream().forEach(shard -> {
+        probedShards = findShards();
+        probedShards.stream().forEach(shard -> {
             OwnerThread owner = pools.router.membership.getOwnerThread(shard);
             if (owner == null) hasMissedShard = true;
             else if (probesAllOwners || ownerIdsWithTasks.contains(owner.getId()))
@@ -119,6 +122,8 @@ final class PollProbes {
                     .put(probe.setProbeId(pools.createId()).getProbeId(), this);
             link.append()
                     .addProbes(probe.setPoolId(pool.id)
+                            .setAwaitsPoolShards(pool.subscriptions.isWatchingCatalog()
+                                    && probe.getShards(0) == Context.CATALOG_SHARD)
                             .addAllSessionIds(sessionIds)
                             .setOverdueSessionId(overdueSessionId));
         });
@@ -127,16 +132,15 @@ final class PollProbes {
     }
 
     private BitSet findShards() {
-        var shards = new BitSet();
-        if (routes == null) {
-            shards.set(0, pools.context.layout.getShardCount());
-            return shards;
-        }
-        for (QueueRoute route : routes) {
-            for (int partition = 0; partition < route.partitionCount(); partition++)
-                shards.set(route.getShard(partition));
-        }
-        return shards;
+        return routes == null ? pool.subscriptions.copyRequiredShards() : QueueRoute.listShards(routes);
+    }
+
+    /** The catalog's owner sends further shards before its answer. */
+    private boolean hasUnprobedShard() {
+        if (routes != null) return false;
+        BitSet shards = findShards();
+        shards.andNot(probedShards);
+        return !shards.isEmpty();
     }
 
     void recordOwnerWithTasks(long ownerId) {
@@ -154,6 +158,7 @@ final class PollProbes {
         needsRepeat |= overdueSessionId == 0 && !isRepeat && pool.hasAnnouncedTasks();
         if (--pendingCount > 0 || isClosed) return;
         pools.markChanged(pool);
+        hasMissedShard |= hasUnprobedShard();
         if (!hasMissedShard) return;
         retryTimer.scheduleWithin(retryDelayNanos);
         retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);

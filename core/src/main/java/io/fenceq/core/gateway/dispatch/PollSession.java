@@ -191,7 +191,7 @@ final class PollSession extends Session {
         pool.unwatchPoll(this);
         pool.addCredits(this, -freeCredits);
         List.copyOf(pulls).forEach(OutstandingPull::withdraw);
-        polls.pools.registry.leavePool(pool);
+        polls.pools.registry.leavePool(this);
         onFinished.accept(this);
     }
 

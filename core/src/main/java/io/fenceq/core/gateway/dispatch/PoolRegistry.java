@@ -6,19 +6,18 @@ import io.fenceq.core.common.HeapSizes;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and closes the pools of one gateway, and limits their memory, which also limits that at the owners. */
 public final class PoolRegistry {
-    /** An unused pool stays subscribed this long, so that successive polls share one subscription. */
+    /** A pool stays subscribed this long after a poll, so that successive polls share one subscription. */
     private static final long LINGER_NANOS = 10 * SECOND;
 
     // The heap size of a pool and of each of its selectors, at this gateway and one owner, without the selectors' text.
@@ -33,8 +32,8 @@ public final class PoolRegistry {
     private final WorkerPools pools;
     private final Map<List<String>, WorkerPool> poolsBySelectors = new HashMap<>();
     private final Map<Long, WorkerPool> poolsById = new LinkedHashMap<>();
-    // The pools without a session, in the order in which they became so.
-    private final Set<WorkerPool> idlePools = new LinkedHashSet<>();
+    // The pools without a session, in the order of their expiry.
+    private final ObjectLinkedOpenHashSet<WorkerPool> idlePools = new ObjectLinkedOpenHashSet<>();
     private long byteCount;
 
     PoolRegistry(WorkerPools pools) {
@@ -77,10 +76,17 @@ public final class PoolRegistry {
         return pool;
     }
 
-    void leavePool(WorkerPool pool) {
+    /** A stream's worker has usually moved, and its pool would only attract announcements and credit requests. */
+    void leavePool(Session session) {
+        WorkerPool pool = session.pool;
         if (--pool.sessionCount > 0) return;
-        pool.idleSinceNanos = pools.context.getNanos();
-        idlePools.add(pool);
+        if (session instanceof PollSession) {
+            pool.expiryNanos = pools.context.getNanos() + LINGER_NANOS;
+            idlePools.add(pool);
+        } else {
+            pool.expiryNanos = pools.context.getNanos();
+            idlePools.addAndMoveToFirst(pool);
+        }
     }
 
     void closeExpiredPools() {
@@ -90,7 +96,7 @@ public final class PoolRegistry {
     private void closeIdlePools(long maxBytes) {
         for (Iterator<WorkerPool> iterator = idlePools.iterator(); iterator.hasNext(); ) {
             WorkerPool pool = iterator.next();
-            if (byteCount <= maxBytes && pools.context.getNanos() - pool.idleSinceNanos < LINGER_NANOS) return;
+            if (byteCount <= maxBytes && pools.context.getNanos() < pool.expiryNanos) return;
             if (!pool.isUnused()) continue;
             iterator.remove();
             poolsById.remove(pool.id);

@@ -4,24 +4,28 @@ import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.OwnerLink;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Subrequests;
+import io.fenceq.core.membership.KnownMembership;
 import io.fenceq.core.membership.OwnerThread;
+import io.fenceq.core.proto.PoolShards;
 import io.fenceq.core.proto.PoolSubscription;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owners at which one pool is subscribed: those of its queues' partitions if it names existing queues only, and
- * otherwise all. So a pool per queue does not cost queues times brokers. See journal/scale.md.
+ * The owners at which one pool is subscribed: those of its queues' shards, or all while it does not know them. A pool of exact
+ * names looks its queues up. A pool with a prefix also subscribes at the catalog's owner, which sends it the shards. See
+ * docs/dispatch.md.
  */
 public final class PoolSubscriptions {
     /** A queue that is created again can lie in other shards. Its old owner reports that, unless a failure intervenes. */
@@ -30,13 +34,26 @@ public final class PoolSubscriptions {
     /** Lets a subscription reach its owner before the look-up that covers the time without it. */
     private static final long LOOK_UP_DELAY_NANOS = SECOND / 2;
 
+    /**
+     * A new pool with a prefix waits this long for its shards, and then subscribes everywhere. That costs more in a larger
+     * cluster, whose catalog also has more pools to answer at a start.
+     */
+    private static final long MIN_CATALOG_TIMEOUT_NANOS = SECOND / 2;
+
+    private static final long CATALOG_TIMEOUT_NANOS_PER_BROKER = SECOND / 100;
+
     private final WorkerPools pools;
     private final WorkerPool pool;
     private final Set<OwnerLink> links = new LinkedHashSet<>();
     private final Timers.Timer lookUpTimer;
+    private final Timers.Timer catalogTimer;
+    private final boolean hasPrefix;
 
-    /** Null if the pool needs every owner, and empty until the first look-up ends. */
+    /** Null if the pool has a prefix or needs every owner, and empty until the first look-up ends. */
     private @Nullable List<QueueRoute> routes;
+
+    /** The shards of the pool's queues, or null if it needs every owner. It is replaced, and never changed. */
+    private @Nullable BitSet shards = new BitSet();
 
     private Set<Long> ownerIds = Set.of();
     private Set<Long> ownerIncarnations = Set.of();
@@ -56,14 +73,22 @@ public final class PoolSubscriptions {
         this.pools = pools;
         this.pool = pool;
         lookUpTimer = pools.context.timers.create(this::lookUpRoutes);
+        catalogTimer = pools.context.timers.create(() -> setShards(null));
+        hasPrefix = pool.selectors.stream().anyMatch(Selectors::isPrefix);
     }
 
     void start() {
-        if (pool.selectors.stream().anyMatch(Selectors::isPrefix)) {
-            setRoutes(null);
-        } else {
+        KnownMembership membership = pools.router.membership;
+        if (!hasPrefix) {
             routes = List.of();
             lookUpRoutes();
+        } else if (membership.hasFullMesh() && !membership.getView().members().isEmpty()) {
+            setShards(null);
+        } else {
+            catalogTimer.scheduleWithin(MIN_CATALOG_TIMEOUT_NANOS
+                    + CATALOG_TIMEOUT_NANOS_PER_BROKER
+                            * membership.getView().members().size());
+            subscribeAtOwners();
         }
     }
 
@@ -73,14 +98,13 @@ public final class PoolSubscriptions {
 
     /** Returns null if the pool needs every owner. The set is empty before the first look-up, and replaced on a change. */
     public @Nullable Set<Long> getOwnerIncarnations() {
-        return routes == null ? null : ownerIncarnations;
+        return shards == null ? null : ownerIncarnations;
     }
 
     boolean isInOneStoreGroup() {
         return routes != null
-                && routes.stream()
-                                .flatMapToInt(route -> IntStream.range(0, route.partitionCount())
-                                        .map(route::getShard))
+                && shards != null
+                && shards.stream()
                                 .map(pools.context.layout::getGroup)
                                 .distinct()
                                 .limit(2)
@@ -88,10 +112,33 @@ public final class PoolSubscriptions {
                         == 1;
     }
 
-    /** Returns null if the pool needs every owner, and nothing before the first look-up ends. */
+    /** Returns null if the pool has a prefix or needs every owner, and nothing before the first look-up ends. */
     @Nullable
     List<QueueRoute> getRoutes() {
         return routes;
+    }
+
+    /** Returns whether the pool relies on the catalog's owner to tell it of further shards. */
+    boolean isWatchingCatalog() {
+        return hasPrefix && shards != null;
+    }
+
+    /** Returns the shards at whose owners the pool is subscribed. */
+    BitSet copyRequiredShards() {
+        var requiredShards = new BitSet();
+        if (shards == null) requiredShards.set(0, pools.context.layout.getShardCount());
+        else requiredShards.or(shards);
+        if (hasPrefix) requiredShards.set(Context.CATALOG_SHARD);
+        return requiredShards;
+    }
+
+    void onShardsReceived(PoolShards message) {
+        catalogTimer.cancel();
+        BitSet newShards = BitSet.valueOf(message.getShards().asReadOnlyByteBuffer());
+        // A stale owner does not know the queues that a later one has created.
+        if (!pools.router.observeTenure(Context.CATALOG_SHARD, message.getTenureEpoch()))
+            newShards.or(copyRequiredShards());
+        setShards(newShards.cardinality() == pools.context.layout.getShardCount() ? null : newShards);
     }
 
     int getVersion() {
@@ -135,6 +182,7 @@ public final class PoolSubscriptions {
     OwnerLink subscribeAtOwner(OwnerThread owner) {
         OwnerLink link = pools.router.openLink(owner);
         if (link != null) subscribe(link);
+        else pools.subscriptionsWithMissingLinks.add(this);
         return link;
     }
 
@@ -143,6 +191,7 @@ public final class PoolSubscriptions {
         advanceVersion();
         scheduleLookUp();
         pool.addLink(link);
+        DispatchRequests.of(link).subscriptionCount++;
         if (!isNeeded(link)) pools.subscriptionsWithUnneededLinks.add(this);
         link.append()
                 .addSubscriptions(
@@ -156,20 +205,31 @@ public final class PoolSubscriptions {
     }
 
     void onLinkClosed(OwnerLink link) {
-        if (links.remove(link)) advanceVersion();
+        if (!links.remove(link)) return;
+        advanceVersion();
+        pools.subscriptionsWithMissingLinks.add(this);
     }
 
-    void onViewChanged() {
-        if (routes != null) pools.subscriptionsWithOldView.add(this);
-    }
-
-    /** Subscribes at the present owners. Returns the number of partitions that it looked up. */
-    int applyView() {
+    /** Subscribes at the present owners. Returns the number of shards that it looked up. */
+    @CanIgnoreReturnValue
+    int subscribeAtOwners() {
         pools.subscriptionsWithOldView.remove(this);
-        setRoutes(routes);
-        return routes == null
-                ? 0
-                : routes.stream().mapToInt(QueueRoute::partitionCount).sum();
+        if (shards == null) {
+            // These include joining brokers, whose subscriptions are then ready before their first shard.
+            Set<OwnerThread> owners = pools.router.membership.getLinkTargets();
+            owners.forEach(this::subscribeAtOwner);
+            return owners.size();
+        }
+        Set<Long> incarnations = pools.router.findOwners(shards).stream()
+                .map(owner -> owner.member().incarnation())
+                .collect(Collectors.toSet());
+        if (!incarnations.equals(ownerIncarnations)) ownerIncarnations = incarnations;
+        BitSet requiredShards = copyRequiredShards();
+        Set<OwnerThread> owners = pools.router.findOwners(requiredShards);
+        ownerIds = owners.stream().map(OwnerThread::getId).collect(Collectors.toSet());
+        owners.forEach(this::subscribeAtOwner);
+        if (!links.stream().allMatch(this::isNeeded)) pools.subscriptionsWithUnneededLinks.add(this);
+        return requiredShards.cardinality();
     }
 
     void onQueueDeleted() {
@@ -196,8 +256,10 @@ public final class PoolSubscriptions {
     void close() {
         lookUpId++;
         lookUpTimer.cancel();
+        catalogTimer.cancel();
         pools.subscriptionsAwaitingLookUp.remove(this);
         pools.subscriptionsWithOldView.remove(this);
+        pools.subscriptionsWithMissingLinks.remove(this);
         pools.subscriptionsWithUnneededLinks.remove(this);
         List.copyOf(links).forEach(this::unsubscribe);
     }
@@ -206,11 +268,12 @@ public final class PoolSubscriptions {
     private void unsubscribe(OwnerLink link) {
         links.remove(link);
         pool.removeLink(link);
+        DispatchRequests.of(link).subscriptionCount--;
         link.append().addClosedPoolIds(pool.id);
     }
 
     private boolean isNeeded(OwnerLink link) {
-        return routes == null || ownerIds.contains(link.ownerId);
+        return shards == null || ownerIds.contains(link.ownerId);
     }
 
     private void lookUpRoutes() {
@@ -232,15 +295,11 @@ public final class PoolSubscriptions {
 
     private void setRoutes(@Nullable List<QueueRoute> newRoutes) {
         routes = newRoutes;
-        if (newRoutes == null) {
-            pools.router.getLinks().forEach(this::subscribe);
-            return;
-        }
-        Set<OwnerThread> owners = pools.router.findOwners(newRoutes);
-        ownerIds = owners.stream().map(OwnerThread::getId).collect(Collectors.toSet());
-        ownerIncarnations =
-                owners.stream().map(owner -> owner.member().incarnation()).collect(Collectors.toSet());
-        owners.forEach(this::subscribeAtOwner);
-        if (!links.stream().allMatch(this::isNeeded)) pools.subscriptionsWithUnneededLinks.add(this);
+        setShards(newRoutes == null ? null : QueueRoute.listShards(newRoutes));
+    }
+
+    private void setShards(@Nullable BitSet newShards) {
+        shards = newShards;
+        subscribeAtOwners();
     }
 }

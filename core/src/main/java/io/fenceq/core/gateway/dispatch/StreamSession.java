@@ -128,7 +128,7 @@ public final class StreamSession extends Session {
         closeNoticeProbes();
         endedSessions.forEach(pools::removeSession);
         pools.removeSession(this);
-        pools.registry.leavePool(pool);
+        pools.registry.leavePool(this);
         pools.reportInterruption(this);
     }
 

@@ -59,7 +59,7 @@ public final class WorkerPool {
     final Set<Session> sessions = new LinkedHashSet<>();
 
     int sessionCount;
-    long idleSinceNanos;
+    long expiryNanos;
     boolean isChanged;
 
     private final WorkerPools pools;

@@ -13,6 +13,7 @@ import io.fenceq.core.proto.Announcement;
 import io.fenceq.core.proto.CreditRequest;
 import io.fenceq.core.proto.CreditReturn;
 import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.proto.PoolShards;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.protocol.wire.FieldReader;
 import java.util.ArrayDeque;
@@ -22,12 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The dispatch half of a gateway: its sessions and pools, and their traffic with every owner. */
+/** The dispatch half of a gateway: its sessions and pools, and their traffic with the owners. */
 public final class WorkerPools implements Router.Listener {
     private static final long MAINTENANCE_INTERVAL_NANOS = 100 * MILLISECOND;
 
-    /** The partitions whose owners one iteration looks up after a change of the view. */
-    private static final int MAX_PARTITIONS_PER_ITERATION = 1_000;
+    /** The shards whose owners one iteration looks up after a change of the view. */
+    private static final int MAX_SHARDS_PER_ITERATION = 1_000;
 
     final Context context;
     final Router router;
@@ -37,6 +38,7 @@ public final class WorkerPools implements Router.Listener {
 
     // Maintained by PoolSubscriptions, so that periodic work need not visit every pool.
     final Set<PoolSubscriptions> subscriptionsWithOldView = new LinkedHashSet<>();
+    final Set<PoolSubscriptions> subscriptionsWithMissingLinks = new LinkedHashSet<>();
     final Set<PoolSubscriptions> subscriptionsWithUnneededLinks = new LinkedHashSet<>();
 
     final Set<PoolSubscriptions> subscriptionsAwaitingLookUp = new LinkedHashSet<>();
@@ -77,7 +79,7 @@ public final class WorkerPools implements Router.Listener {
         nextLookUpNanos = context.getNanos()
                 + MILLISECOND
                         * subscriptions.scheduleAdmittedLookUp()
-                        * router.getLinks().size();
+                        * router.membership.getLinkTargets().size();
         lookUpTimer.scheduleBy(nextLookUpNanos);
     }
 
@@ -110,7 +112,10 @@ public final class WorkerPools implements Router.Listener {
             link.append().addInterruptedSessionIds(session.id);
     }
 
-    /** Also tells every broker, because any of them may still have the session's previous stream. */
+    /**
+     * Also tells every linked broker, because any of them may still have the session's previous stream. At another broker,
+     * that stream loses its credits when {@link WorkerLiveness} finds it silent.
+     */
     void reportResumption(Session session) {
         reportInterruption(session);
         for (OwnerLink link : router.getLinks()) link.append().addResumedSessionIds(session.id);
@@ -163,6 +168,10 @@ public final class WorkerPools implements Router.Listener {
 
     @Override
     public void onAnnouncements(OwnerLink link, OwnerFrame frame) {
+        for (PoolShards poolShards : frame.getPoolShardsList()) {
+            WorkerPool pool = registry.findPool(poolShards.getPoolId());
+            if (pool != null) pool.subscriptions.onShardsReceived(poolShards);
+        }
         for (SessionNotice notice : frame.getNoticesList()) {
             router.observeTenure(notice.getShard(), notice.getTenureEpoch());
             Session session = sessionsById.get(notice.getSessionId());
@@ -217,21 +226,19 @@ public final class WorkerPools implements Router.Listener {
     }
 
     private void applyView() {
-        for (WorkerPool pool : registry.getPools()) pool.subscriptions.onViewChanged();
+        for (WorkerPool pool : registry.getPools()) subscriptionsWithOldView.add(pool.subscriptions);
         updateSubscriptions();
         connectToOwners();
     }
 
     private void updateSubscriptions() {
-        for (int partitionCount = 0;
-                partitionCount < MAX_PARTITIONS_PER_ITERATION && !subscriptionsWithOldView.isEmpty(); ) {
-            partitionCount += subscriptionsWithOldView.iterator().next().applyView();
-        }
+        for (int shardCount = 0; shardCount < MAX_SHARDS_PER_ITERATION && !subscriptionsWithOldView.isEmpty(); )
+            shardCount += subscriptionsWithOldView.iterator().next().subscribeAtOwners();
         if (!subscriptionsWithOldView.isEmpty()) viewTimer.scheduleWithin(0);
     }
 
     private void connectToOwners() {
-        if (registry.getPools().isEmpty()) return;
+        if (registry.getPools().isEmpty() || !router.membership.hasFullMesh()) return;
         router.membership.getLinkTargets().forEach(router::openLink);
     }
 
@@ -239,6 +246,9 @@ public final class WorkerPools implements Router.Listener {
         List.copyOf(subscriptionsWithUnneededLinks).forEach(PoolSubscriptions::unsubscribeUnneededLinks);
         registry.closeExpiredPools();
         router.outbox.flush();
+        subscriptionsWithOldView.addAll(subscriptionsWithMissingLinks);
+        subscriptionsWithMissingLinks.clear();
+        updateSubscriptions();
         connectToOwners();
         if (!registry.getPools().isEmpty()) maintenanceTimer.scheduleWithin(MAINTENANCE_INTERVAL_NANOS);
     }

@@ -41,11 +41,11 @@ final class LinkFailures {
         return silentCheckCountsByIncarnation.containsKey(incarnation);
     }
 
-    /** Returns whether the links to all other owners have failed. With only one, that owner is the likelier cause. */
+    /** Returns whether all links to other brokers have failed. With only one, that owner is the likelier cause. */
     boolean haveAllPeersFailed() {
         return silentCheckCountsByIncarnation.size() > 1
-                && router.membership.getLinkTargets().stream()
-                        .map(owner -> owner.member().incarnation())
+                && router.getLinks().stream()
+                        .map(link -> link.incarnation)
                         .allMatch(peer -> peer == router.membership.getIncarnation() || hasFailed(peer));
     }
 

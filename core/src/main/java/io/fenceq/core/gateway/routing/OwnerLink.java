@@ -37,6 +37,9 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     private static final long SLOW_FRAME_HOLD_NANOS = 1_000 * MILLISECOND;
 
     private static final int CHECKS_BEFORE_FRAME_IS_SLOW = 2;
+    // Without a full mesh, a link to another broker closes after so many checks without a subscription or a request.
+    private static final int MIN_CHECKS_UNTIL_CLOSE = 10;
+    private static final int CHECKS_UNTIL_CLOSE_AFTER_RESPONSE = 600;
 
     private static final double SENT_PER_ACCEPTED_TASK = 1.25;
 
@@ -50,6 +53,8 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     public interface Attachment {
         /** Returns whether none of the listener's messages awaits an answer. */
         boolean isIdle();
+
+        boolean hasSubscriptions();
     }
 
     public final Attachment attachment;
@@ -64,6 +69,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     private final EnqueueThrottle<PartitionId> throttle = new EnqueueThrottle<>(SENT_PER_ACCEPTED_TASK);
     private int silentCheckCount;
     private int idleCheckCount;
+    private int checksUntilClose = MIN_CHECKS_UNTIL_CLOSE;
     private boolean hasReceivedFrame;
 
     /** The checks since the first bytes of an incomplete frame, or -1 between frames. */
@@ -136,6 +142,10 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         return true;
     }
 
+    void postponeClose() {
+        checksUntilClose = Math.max(checksUntilClose, MIN_CHECKS_UNTIL_CLOSE);
+    }
+
     @Override
     public void onBytesReceived() {
         silentCheckCount = 0;
@@ -158,6 +168,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordLateAnswer(silentCheckCount);
         silentCheckCount = 0;
         idleCheckCount = 0;
+        if (!frame.getResponses().isEmpty()) checksUntilClose = CHECKS_UNTIL_CLOSE_AFTER_RESPONSE;
         router.observeViewVersion(frame.getViewVersion());
         router.getListener().onHandOuts(this, frame);
         router.context.writers.readFields(frame.getResponses(), this::handleResponses);
@@ -170,12 +181,16 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     }
 
     void close() {
+        close(true);
+    }
+
+    private void close(boolean hasFailed) {
         if (isClosed) return;
         isClosed = true;
 
         writer.close();
-        router.failures.recordFailure(incarnation, silentCheckCount);
-        router.removeLink(this);
+        if (hasFailed) router.failures.recordFailure(incarnation, silentCheckCount);
+        router.removeLink(this, hasFailed);
         List<Router.Subrequest> subrequests = findSubrequests(request -> true);
         subrequestsById.clear();
         subrequests.forEach(router::retryUncertainSubrequest);
@@ -192,6 +207,10 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             Router.failSubrequest(subrequest);
         }
         boolean isIdle = hasReceivedFrame && subrequestsById.isEmpty() && attachment.isIdle();
+        if (isIdle && isUnneeded() && --checksUntilClose == 0) {
+            close(false);
+            return;
+        }
         for (Router.Subrequest subrequest : findSubrequests(Router.SentRequest::isAbandonedEnqueue)) {
             append().addAbandonedEnqueueIds(AdmissionControl.getEnqueueId(subrequest.request));
         }
@@ -202,6 +221,12 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (++silentCheckCount == SILENT_CHECKS_BEFORE_PING) append().setPing(true);
         else if (silentCheckCount >= router.failures.timeout.getCheckCount()) close();
         else if (silentCheckCount > SILENT_CHECKS_BEFORE_PING) router.failures.timeout.recordSilentLink();
+    }
+
+    private boolean isUnneeded() {
+        return !attachment.hasSubscriptions()
+                && !router.membership.hasFullMesh()
+                && incarnation != router.membership.getIncarnation();
     }
 
     private void handleResponses(FieldReader input) {

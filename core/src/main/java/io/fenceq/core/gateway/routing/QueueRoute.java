@@ -9,7 +9,9 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.DataLossMarker;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,15 @@ public record QueueRoute(
         request.endMessage(lengthOffset);
         request.writeVarint(ShardRequest.GROUP_ID_FIELD_NUMBER, groupId);
         if (lazyQueue != null) request.writeMessage(ShardRequest.LAZY_QUEUES_FIELD_NUMBER, lazyQueue);
+    }
+
+    public static BitSet listShards(List<QueueRoute> routes) {
+        var shards = new BitSet();
+        for (QueueRoute route : routes) {
+            for (int partition = 0; partition < route.partitionCount; partition++)
+                shards.set(route.getShard(partition));
+        }
+        return shards;
     }
 
     public int getShard(int partition) {

@@ -20,11 +20,13 @@ import io.fenceq.protocol.wire.FieldWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -209,14 +211,12 @@ public final class Router {
         return linksByOwnerId.values();
     }
 
-    public Set<OwnerThread> findOwners(List<QueueRoute> routes) {
+    public Set<OwnerThread> findOwners(BitSet shards) {
         Set<OwnerThread> owners = new LinkedHashSet<>();
-        for (QueueRoute route : routes) {
-            for (int partition = 0; partition < route.partitionCount(); partition++) {
-                OwnerThread owner = membership.getOwnerThread(route.getShard(partition));
-                if (owner != null) owners.add(owner);
-            }
-        }
+        shards.stream()
+                .mapToObj(membership::getOwnerThread)
+                .filter(Objects::nonNull)
+                .forEach(owners::add);
         return owners;
     }
 
@@ -275,9 +275,9 @@ public final class Router {
         else delaySubrequest(subrequest);
     }
 
-    void removeLink(OwnerLink link) {
+    void removeLink(OwnerLink link, boolean hasFailed) {
         linksByOwnerId.remove(link.ownerId);
-        if (membership.isMember(link.incarnation)) {
+        if (hasFailed && membership.isMember(link.incarnation)) {
             reconnectNanosByOwnerId.put(link.ownerId, context.getNanos() + RECONNECT_DELAY_NANOS);
         }
         getListener().onLinkClosed(link);
@@ -340,11 +340,12 @@ public final class Router {
         connectToStandbyBrokers();
     }
 
-    /** A joining broker waits for a link from the first gateway of each other broker. */
+    /** A joining broker waits for a link from the first gateway of each of its witnesses. */
     private void connectToStandbyBrokers() {
         if (gatewayIndex > 0) return;
         for (OwnerThread owner : membership.getStandbyOwners()) {
-            if (owner.member().incarnation() != membership.getIncarnation()) openLink(owner);
+            OwnerLink link = membership.isWitnessOf(owner.member()) ? openLink(owner) : null;
+            if (link != null) link.postponeClose();
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.common.QueueDefaults;
 import io.fenceq.core.format.RowKeys;
@@ -13,6 +14,7 @@ import io.fenceq.core.proto.ChangeRecord;
 import io.fenceq.core.proto.FinishDeletion;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.LookUpQueue;
+import io.fenceq.core.proto.NamespaceRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
 import io.fenceq.core.proto.RateLimitRecord;
@@ -40,6 +42,9 @@ public final class CatalogOperation extends RequestOperation {
     static final ByteString CATALOG_KEY = ByteString.copyFrom(RowKeys.forTable(RowKeys.CATALOG));
     private static final NamePage.Table<QueueDescriptor> QUEUES =
             new NamePage.Table<>(RowKeys.QUEUE_NAME, QueueDescriptor.parser(), QueueDescriptor::getName);
+
+    /** All gateways share one page in this time, so their load on the catalog does not grow with the cluster. */
+    private static final long READ_AHEAD_INTERVAL_NANOS = 10 * Context.MILLISECOND;
 
     private @Nullable ChangeRow change;
     private @Nullable NamePage<QueueDescriptor> page;
@@ -94,6 +99,7 @@ public final class CatalogOperation extends RequestOperation {
     private void createQueue(CreateQueueRequest creation) {
         var queueRow = requireQueue(creation.getQueue());
         var groupRow = requireGroup(creation.getOrderingGroup());
+        var namespaceRow = requireNamespace(creation.getQueue());
         var catalogRow = requireMessage(CATALOG_KEY, CatalogRecord.parser());
         if (isWaiting() || answerIfRepeated(creation.getQueue(), queueRow.getValue())) return;
         QueueDescriptor existing = queueRow.getValue();
@@ -114,7 +120,7 @@ public final class CatalogOperation extends RequestOperation {
             var catalog = requireNonNullElse(catalogRow.getValue(), CatalogRecord.getDefaultInstance()).toBuilder();
 
             catalog.setLastQueueId(catalog.getLastQueueId() + 1);
-            if (group == null) group = createGroup(creation, catalog);
+            if (group == null) group = createGroup(creation, namespaceRow, catalog);
             catalogRow.setValue(catalog.build());
             groupRow.setValue(
                     group.toBuilder().setQueueCount(group.getQueueCount() + 1).build());
@@ -127,6 +133,7 @@ public final class CatalogOperation extends RequestOperation {
                     .setSettings(QueueDefaults.SETTINGS.toBuilder().mergeFrom(creation.getSettings()))
                     .putAllLabels(creation.getLabelsMap())
                     .build());
+            shard.listener.onQueueCreated(requireNonNull(queueRow.getValue()));
             isLazyCreation = group.getPartitionCount() > 1
                     && group.getQueueCount() >= shard.context.options.getMaxIdlePartitions();
         } else if (existing.getStatus() == Status.DELETING) {
@@ -136,18 +143,17 @@ public final class CatalogOperation extends RequestOperation {
         replyWithQueue(queueRow.getValue());
     }
 
-    /** Groups take consecutive shards, so partitions spread evenly and those of one group never share a shard. */
-    private GroupRecord createGroup(CreateQueueRequest creation, CatalogRecord.Builder catalog) {
-        int partitionCount = creation.hasPartitionCount() ? creation.getPartitionCount() : 1;
-        int firstShard = catalog.getNextShard();
-        catalog.setNextShard((firstShard + partitionCount) % shard.context.layout.getShardCount());
-        return GroupRecord.newBuilder()
+    private GroupRecord createGroup(
+            CreateQueueRequest creation, MessageRow<NamespaceRecord> namespaceRow, CatalogRecord.Builder catalog) {
+        GroupRecord.Builder group = GroupRecord.newBuilder()
                 .setGroupId(catalog.getLastQueueId())
                 .setName(creation.getOrderingGroup())
-                .setPartitionCount(partitionCount)
-                .setFirstShard(firstShard)
-                .setTaskIdFloor(catalog.getMaxDeletedTaskId())
-                .build();
+                .setPartitionCount(creation.hasPartitionCount() ? creation.getPartitionCount() : 1)
+                .setTaskIdFloor(catalog.getMaxDeletedTaskId());
+        var namespace = requireNonNullElse(namespaceRow.getValue(), NamespaceRecord.getDefaultInstance()).toBuilder();
+        GroupPlacement.placeGroup(group, namespace, catalog, shard.context.layout.getShardCount());
+        namespaceRow.setValue(namespace.build());
+        return group.build();
     }
 
     /** An operator's pause or rate limit does not make an application's unchanged declaration fail. */
@@ -252,6 +258,7 @@ public final class CatalogOperation extends RequestOperation {
         QueueDescriptor expected = deletion.getQueue();
         var queueRow = requireQueue(expected.getName());
         var groupRow = requireGroup(expected.getGroup().getName());
+        var namespaceRow = requireNamespace(expected.getName());
         var catalogRow = requireMessage(CATALOG_KEY, CatalogRecord.parser());
         if (isWaiting()) return;
         if (!expected.equals(queueRow.getValue())) {
@@ -267,6 +274,8 @@ public final class CatalogOperation extends RequestOperation {
             queueRow.setValue(null);
             CatalogRecord.Builder catalog = requireNonNull(catalogRow.getValue()).toBuilder();
             catalog.setMaxDeletedTaskId(Math.max(catalog.getMaxDeletedTaskId(), deletion.getMaxTaskId()));
+            if (expected.getQueueId() == group.getGroupId())
+                namespaceRow.setValue(GroupPlacement.removeGroup(group, namespaceRow.getValue(), catalog));
             if (expected.getAwaitsReplay()) ReplayRecords.removeAwaitedQueue(catalog, expected);
             if (!catalog.build().equals(catalogRow.getValue())) catalogRow.setValue(catalog.build());
             replyWithQueue(null);
@@ -283,7 +292,16 @@ public final class CatalogOperation extends RequestOperation {
         if (!page.requireRows(this)) return;
         replyAfterCommit(ShardResponse.newBuilder()
                 .addAllQueues(page.getValues())
+                .setNextPageDelayNanos(request.getIsReadAhead() ? reserveReadAheadTurn() : 0)
                 .setHasMore(!page.getNextPageToken().isEmpty()));
+    }
+
+    /** Returns the time until that turn. */
+    private long reserveReadAheadTurn() {
+        long nowNanos = shard.context.getNanos();
+        shard.resources.lastReadAheadTurnNanos =
+                Math.max(shard.resources.lastReadAheadTurnNanos, nowNanos) + READ_AHEAD_INTERVAL_NANOS;
+        return shard.resources.lastReadAheadTurnNanos - nowNanos;
     }
 
     private static QueueDescriptor.Builder createNextVersion(QueueDescriptor queue) {
@@ -323,6 +341,10 @@ public final class CatalogOperation extends RequestOperation {
 
     private MessageRow<GroupRecord> requireGroup(String name) {
         return requireMessage(RowKeys.forName(RowKeys.GROUP_NAME, name), GroupRecord.parser());
+    }
+
+    private MessageRow<NamespaceRecord> requireNamespace(String queueName) {
+        return requireMessage(GroupPlacement.getNamespaceKey(queueName), NamespaceRecord.parser());
     }
 
     /** Answers a copy of a step that has run, without changing anything. Returns false for the first copy. */

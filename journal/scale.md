@@ -437,3 +437,8 @@ Brokers reported themselves as starved 5,839 times, about 500 of them before the
 verdict moves shards and streams.
 
 In the model, one node drains 43 times in 250 s that way. Allowing the early return only before a relapse makes it at most 4. That change has not run on a cluster.
+
+## 100 machines with namespaces
+
+**Question.** The simulation has no cost of CPU time, connections or packets, and one machine cannot lose a zone or its power. With [links on demand](namespaces.md), do real brokers on
+separate machines keep few links, carry `reference` at its full rate, and survive the whole script of faults? The answer decides whether 1,000 machines are worth trying.

@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteOrder;
+import java.util.UUID;
 import static io.fenceq.store.Mutations.NEVER_EXPIRES;
 
 import io.fenceq.store.ArchivedKeys;
@@ -29,7 +32,8 @@ import java.util.stream.Stream;
 /**
  * Drives one state machine with the mutations and reads of a broker, and prints the cost per task. It runs on Linux. See
  * journal/row-storage.md. The arguments are an empty directory, and {@code flow} (tasks complete soon after their
- * enqueue) or {@code backlog} (all tasks are enqueued, then drained). System properties set the fields below.
+ * enqueue), {@code backlog} (all tasks are enqueued, then drained) or {@code archive} (only the rows of finished tasks).
+ * System properties set the fields below.
  */
 final class StateMachineBenchmark {
     private static final long TASK_COUNT = Long.getLong("tasks", 10_000_000);
@@ -42,12 +46,10 @@ final class StateMachineBenchmark {
     private static final int IN_FLIGHT_COUNT = Integer.getInteger("inFlight", 4500);
     private static final byte[] PAYLOAD = new byte[Integer.getInteger("payload", 256) + 40];
 
-    /** With a worker ID of 11 characters. */
-    private static final byte[] FINISHED_RECORD = new byte[47];
-    /** With a task key of 36 characters. */
-    private static final byte[] HISTORY_RECORD = new byte[46];
+    private static final boolean HAS_UUID_KEYS = Boolean.getBoolean("uuidKeys");
+    private static final byte[] WORKER_PREFIX = "\bworker-".getBytes(UTF_8);
 
-    private static final int ACCOUNTS_PER_QUEUE = 5_000_000 / QUEUE_COUNT;
+    private static final int ACCOUNTS_PER_QUEUE = Integer.getInteger("accounts", 5_000_000) / QUEUE_COUNT;
     private static final int TASKS_PER_REPEATED_KEY = 100;
     private static final int TASKS_PER_ENTRY = 50;
     /** Reads run on the driver's thread for only one task in this many, so that they do not limit its rate. */
@@ -98,6 +100,8 @@ final class StateMachineBenchmark {
             benchmark.applyEntry(acquisitions);
             if (arguments[1].equals("flow")) {
                 benchmark.runPhase("flow", benchmark::runFlowStep);
+            } else if (arguments[1].equals("archive")) {
+                benchmark.runPhase("archive", benchmark::archiveTask);
             } else {
                 benchmark.runPhase("fill", task -> benchmark.enqueueTask(task, READY));
                 benchmark.runPhase("drain", benchmark::runDrainStep);
@@ -148,10 +152,40 @@ final class StateMachineBenchmark {
         Mutations.Builder mutations = openCommit(task);
         mutations.delete(createIndexKey(BODY, task));
         mutations.delete(createIndexKey(LEASE, task));
-        mutations.put(createDigestKey(STATUS, task), FINISHED_RECORD, shardTimeMillis + RETENTION_MILLIS);
-        mutations.put(createHistoryKey(task), HISTORY_RECORD, shardTimeMillis + RETENTION_MILLIS);
+        archiveTask(task);
         mutations.delete(createDigestKey(ORDERING_KEY, task));
         mutations.put(createDigestKey(QUEUE, getQueue(task)), new byte[40], NEVER_EXPIRES);
+    }
+
+    private void archiveTask(long task) {
+        Mutations.Builder mutations = openCommit(task);
+        long expiresAtMillis = shardTimeMillis + RETENTION_MILLIS;
+        mutations.put(createDigestKey(STATUS, task), createFinishedRecord(task), expiresAtMillis);
+        mutations.put(createHistoryKey(task), createHistoryRecord(task), expiresAtMillis);
+    }
+
+    /** Has the layout of a packed task record: an ID, a digest, two call IDs, two times, a worker, a duration and tags. */
+    private byte[] createFinishedRecord(long task) {
+        long random = mixBits(task + 1);
+        ByteBuffer record = ByteBuffer.allocate(53).order(ByteOrder.LITTLE_ENDIAN);
+        record.put((byte) 0).putInt((int) task).putLong(mixBits(task + 2)).putInt((int) task).putInt((int) (2 * task));
+        record.putInt((int) shardTimeMillis).put((byte) 2).putInt((int) shardTimeMillis).putShort((short) 0x34af);
+        record.put(WORKER_PREFIX).put((byte) (random & 7));
+        return finishRecord(record, random, 9);
+    }
+
+    /** The task key is a prefix and a counter, or with {@code -DuuidKeys=true} 36 random characters. */
+    private static byte[] createHistoryRecord(long task) {
+        String taskKey = HAS_UUID_KEYS ? new UUID(mixBits(task), mixBits(~task)).toString() : "1ayizws2ay-" + task;
+        ByteBuffer record = ByteBuffer.allocate(64).putInt(0x08011211).put(taskKey.getBytes(UTF_8));
+        return finishRecord(record.putShort((short) 0x1801).put((byte) 0x20), mixBits(task + 3), 0);
+    }
+
+    /** Appends a duration of one or two bytes, and {@code tagBytes} constant bytes. */
+    private static byte[] finishRecord(ByteBuffer record, long random, int tagBytes) {
+        record.put((byte) (random >> 8));
+        if (random < 0) record.put((byte) (random >> 16 & 3));
+        return Arrays.copyOf(record.put(PAYLOAD, 0, tagBytes).array(), record.position());
     }
 
     private void runPhase(String name, TaskStep step) throws IOException {

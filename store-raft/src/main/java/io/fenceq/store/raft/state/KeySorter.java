@@ -19,11 +19,13 @@ final class KeySorter {
     private static final int CHUNK_BYTES = Integer.BYTES;
     /** Holds the number of remaining key bytes, up to {@code CHUNK_BYTES + 1}, so that a prefix sorts first. */
     private static final int LENGTH_BITS = 3;
+    /** Covers the put of a finished task, which spans up to three cache lines. */
+    private static final int PREFETCHED_BYTES = 82;
 
     private final MutationBuffer buffer;
     private final long[] items;
     private final int indexBits;
-    private final int[] prefetchedIndexes = new int[PREFETCH_COUNT];
+    private final int[] prefetchedOffsets = new int[PREFETCH_COUNT];
 
     // Invariant: nextItem <= sortedCount <= prefetchedCount <= items.length.
     private int nextItem;
@@ -71,8 +73,15 @@ final class KeySorter {
 
     private void prefetchItems() {
         int count = Math.min(PREFETCH_COUNT, items.length - prefetchedCount);
-        for (int i = 0; i < count; i++) prefetchedIndexes[i] = getIndex(prefetchedCount++);
-        buffer.prefetchMutations(prefetchedIndexes, 0, count);
+        for (int i = 0; i < count; i++) prefetchedOffsets[i] = buffer.getKeyOffset(getIndex(prefetchedCount + i));
+        prefetchedCount += count;
+        byte[] bytes = buffer.getBytes();
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            int endOffset = Math.min(prefetchedOffsets[i] + PREFETCHED_BYTES, bytes.length - 1);
+            sum += bytes[prefetchedOffsets[i] - 1] + bytes[(prefetchedOffsets[i] + endOffset) >>> 1] + bytes[endOffset];
+        }
+        Prefetches.consumeSum(sum);
     }
 
     /** Sorts items whose keys have the same shard and the same first {@code minDepth} bytes. */

@@ -21,10 +21,10 @@ import org.rocksdb.RocksDBException;
 final class StateDirectory {
     static final String FORMAT_FILE_NAME = "STATE_FORMAT";
 
-    private static final String FORMAT_VERSION = "3";
+    private static final String FORMAT_VERSION = "4";
 
-    /** Version 2 adds kinds of files, and 3 the fingerprints in the archive's manifest. Each is valid in the next. */
-    private static final List<String> SUPPORTED_FORMAT_VERSIONS = List.of("1", "2", FORMAT_VERSION);
+    /** Version 2 adds kinds of files, 3 the fingerprints in the archive's manifest, and 4 a format of segments. Each is valid in the next. */
+    private static final List<String> SUPPORTED_FORMAT_VERSIONS = List.of("1", "2", "3", FORMAT_VERSION);
 
     private final Path root;
     private final Path current;

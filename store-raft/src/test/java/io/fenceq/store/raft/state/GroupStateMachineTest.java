@@ -539,7 +539,7 @@ final class GroupStateMachineTest {
             replica.flushState();
             replica.restart();
 
-            assertEquals("3\n", Files.readString(formatFile));
+            assertEquals("4\n", Files.readString(formatFile));
             assertEquals(1, getValue(replica, ARCHIVED, 0).length);
             assertEquals(50, getValue(replica, ARCHIVED, 1).length);
         }

@@ -193,8 +193,8 @@ public final class Archive implements Closeable {
         return key[SHARD_BYTES] == ArchivedKeys.SCANNED_TABLE;
     }
 
-    static int decodeShard(byte[] key) {
-        return Chars.fromBytes(key[0], key[1]);
+    static int decodeShard(byte[] key, int keyOffset) {
+        return Chars.fromBytes(key[keyOffset], key[keyOffset + 1]);
     }
 
     static long getFileNumber(Path path) {

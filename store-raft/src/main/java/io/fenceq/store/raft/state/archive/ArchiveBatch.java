@@ -17,7 +17,7 @@ public final class ArchiveBatch implements Closeable {
     private final List<SegmentWriter> writers = new ArrayList<>();
     private final LongStream.Builder segmentIds = LongStream.builder();
     private final int[] slotsByLifetimeClass = new int[Long.SIZE];
-    private final byte[] key = new byte[RowBlock.MAX_KEY_BYTES];
+    private final byte[] key = new byte[RowReader.MAX_KEY_BYTES];
     private final long[] entries;
     private int entryCount;
 
@@ -34,7 +34,7 @@ public final class ArchiveBatch implements Closeable {
         int slot = getSlot(Segment.getLifetimeClass(expiresAtMillis - shardTimeMillis));
         int keyLength = Archive.SHARD_BYTES + put.getKeyLength();
         ByteBuffer.wrap(key).putShort((short) shard).put(source, put.getKeyOffset(), put.getKeyLength());
-        writers.get(slot).addRow(key, keyLength, expiresAtMillis, source, put.getValueOffset(), put.getValueLength());
+        writers.get(slot).addRow(key, 0, keyLength, expiresAtMillis, source, put.getValueOffset(), put.getValueLength());
         entries[entryCount++] = Archive.hashKey(key, keyLength) | slot;
     }
 

@@ -15,13 +15,13 @@ public final class ArchiveCursor {
     /** An element is null after the last row of its segment. */
     private final @Nullable SegmentCursor[] cursors;
 
-    /** The {@link RowBlock.Reader#getKeyPrefix} of each cursor's row, which decides nearly every comparison. */
+    /** The {@link RowReader#getKeyPrefix} of each cursor's row, which decides nearly every comparison. */
     private final long[] keyPrefixes;
 
     /** A tournament tree of cursor indexes. The root is 1, node n has the children 2n and 2n + 1, and the leaves are last. */
     private final int[] winners;
 
-    private final byte[] previousKey = new byte[RowBlock.MAX_KEY_BYTES];
+    private final byte[] previousKey = new byte[RowReader.MAX_KEY_BYTES];
 
     /** @param inputs cursors that have not been moved */
     ArchiveCursor(List<SegmentCursor> inputs, byte[] fromKey, Executor seekThreads) throws IOException {
@@ -45,7 +45,8 @@ public final class ArchiveCursor {
     }
 
     public byte[] getStoredKey() {
-        return Arrays.copyOf(getRow().key, getRow().keyLength);
+        RowReader row = getRow();
+        return Arrays.copyOfRange(row.keyBytes, row.keyOffset, row.keyOffset + row.keyLength);
     }
 
     public long getExpiresAtMillis() {
@@ -53,21 +54,21 @@ public final class ArchiveCursor {
     }
 
     public byte[] getValue() {
-        RowBlock.Reader row = getRow();
-        return Arrays.copyOfRange(row.bytes, row.valueOffset, row.valueOffset + row.valueLength);
+        RowReader row = getRow();
+        return Arrays.copyOfRange(row.valueBytes, row.valueOffset, row.valueOffset + row.valueLength);
     }
 
     public void moveToNext() throws IOException {
-        RowBlock.Reader row = getRow();
+        RowReader row = getRow();
         int keyLength = row.keyLength;
         long keyPrefix = keyPrefixes[winners[1]];
-        System.arraycopy(row.key, 0, previousKey, 0, keyLength);
+        System.arraycopy(row.keyBytes, row.keyOffset, previousKey, 0, keyLength);
         do {
             advanceWinner();
-        } while (keyPrefixes[winners[1]] == keyPrefix && hasRow() && getRow().compareKey(previousKey, keyLength) == 0);
+        } while (keyPrefixes[winners[1]] == keyPrefix && hasRow() && getRow().compareKey(previousKey, 0, keyLength) == 0);
     }
 
-    RowBlock.Reader getRow() {
+    RowReader getRow() {
         return requireNonNull(cursors[winners[1]]).getRow();
     }
 

@@ -55,7 +55,7 @@ public final class ArchiveView {
     public byte @Nullable [] getValue(byte[] key, long shardTimeMillis) throws IOException {
         var rows = openCursor(findSegments(key), key, Runnable::run);
         boolean isPresent = rows.hasRow()
-                && rows.getRow().compareKey(key, key.length) == 0
+                && rows.getRow().compareKey(key, 0, key.length) == 0
                 && !LeaseRules.isExpired(rows.getExpiresAtMillis(), shardTimeMillis);
         return isPresent ? rows.getValue() : null;
     }

@@ -32,8 +32,8 @@ final class FileMerger {
             List<SegmentCursor> cursors = new ArrayList<>();
             for (Segment input : inputs) cursors.add(new SegmentCursor(input, readers.register(new ReadAhead(input))));
             for (var rows = new ArchiveCursor(cursors, new byte[0], Runnable::run); rows.hasRow(); rows.moveToNext()) {
-                RowBlock.Reader row = rows.getRow();
-                writer.addRow(row.key, row.keyLength, row.number, row.bytes, row.valueOffset, row.valueLength);
+                RowReader row = rows.getRow();
+                writer.addRow(row.keyBytes, row.keyOffset, row.keyLength, row.number, row.valueBytes, row.valueOffset, row.valueLength);
             }
             return writer.finishSegment();
         }

@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.util.function.IntToLongFunction;
 
 /**
- * Rows that were written in one period and have similar lifetimes, as a B-tree of {@link RowBlock}s. In a leaf, an entry's
- * number is its row's expiry. In an inner block, an entry has the last key, the offset and the length of a child.
+ * Rows that were written in one period and have similar lifetimes, as a B-tree. In a leaf, which is a {@link ColumnBlock},
+ * an entry's number is its row's expiry. In an inner block, which is a {@link PrefixBlock}, an entry has the last key, the offset and the length of a child.
  */
 final class Segment extends ArchiveFile {
     static final String EXTENSION = ".segment";
+
+    /** Ends the footer. Version 1 omits it, and has leaves that are {@link PrefixBlock}s. */
+    static final int FORMAT_VERSION = 2;
 
     private static final int LIFETIME_CLASS_SHIFT = 56;
     private static final long MIN_CLASS_LIFETIME_MILLIS = 1 << 15;
@@ -20,6 +23,7 @@ final class Segment extends ArchiveFile {
     final int height;
     final ByteBuffer root;
 
+    private final int formatVersion;
     private final char[] shards;
     private final long[] maxExpiryMillis;
 
@@ -53,6 +57,16 @@ final class Segment extends ArchiveFile {
             shards[i] = footer.getChar();
             maxExpiryMillis[i] = footer.getLong();
         }
+        formatVersion = footer.hasRemaining() ? footer.getInt() : 1;
+        if (formatVersion > FORMAT_VERSION) {
+            close();
+            throw new IOException(path + " has the unknown format version " + formatVersion);
+        }
+    }
+
+    /** A leaf has the level 0. */
+    RowReader openBlock(ByteBuffer block, int level) {
+        return level == 0 && formatVersion > 1 ? new ColumnBlock.Reader(block) : new PrefixBlock.Reader(block);
     }
 
     /** Returns the binary logarithm of the lifetime, so no row stays on disk for much more than twice its lifetime. */

@@ -9,15 +9,15 @@ final class SegmentCursor {
     final Segment segment;
 
     /** The path to the current row, the leaf first. */
-    private final RowBlock.Reader[] readers;
+    private final RowReader[] readers;
 
     private final BlockReader leafReader;
 
     SegmentCursor(Segment segment, BlockReader leafReader) {
         this.segment = segment;
         this.leafReader = leafReader;
-        readers = new RowBlock.Reader[segment.height];
-        readers[segment.height - 1] = new RowBlock.Reader(segment.root);
+        readers = new RowReader[segment.height];
+        readers[segment.height - 1] = segment.openBlock(segment.root, segment.height - 1);
     }
 
     /**
@@ -25,7 +25,7 @@ final class SegmentCursor {
      * another version. Among equal expiries, a later version had less time left, or else has the higher file number.
      */
     static int compareRows(SegmentCursor left, SegmentCursor right) {
-        int order = left.getRow().compareKey(right.getRow().key, right.getRow().keyLength);
+        int order = left.getRow().compareKey(right.getRow().keyBytes, right.getRow().keyOffset, right.getRow().keyLength);
         if (order != 0) return order;
         return ComparisonChain.start()
                 .compare(right.getRow().number, left.getRow().number)
@@ -34,7 +34,7 @@ final class SegmentCursor {
                 .result();
     }
 
-    RowBlock.Reader getRow() {
+    RowReader getRow() {
         return readers[0];
     }
 
@@ -43,7 +43,7 @@ final class SegmentCursor {
         for (int level = readers.length - 1; level >= 0; level--) {
             do {
                 if (!readers[level].readNext()) return false;
-            } while (readers[level].compareKey(fromKey, fromKey.length) < 0);
+            } while (readers[level].compareKey(fromKey, 0, fromKey.length) < 0);
             if (level > 0) readChild(level);
         }
         return true;
@@ -61,10 +61,10 @@ final class SegmentCursor {
     }
 
     private void readChild(int level) throws IOException {
-        RowBlock.Reader parent = readers[level];
-        int length = ByteBuffer.wrap(parent.bytes).getInt(parent.valueOffset);
+        RowReader parent = readers[level];
+        int length = ByteBuffer.wrap(parent.valueBytes).getInt(parent.valueOffset);
         // An inner block follows its children in the file, so reading it would disturb a read-ahead.
         BlockReader reader = level == 1 ? leafReader : segment;
-        readers[level - 1] = new RowBlock.Reader(reader.readBlock(parent.number, length));
+        readers[level - 1] = segment.openBlock(reader.readBlock(parent.number, length), level - 1);
     }
 }

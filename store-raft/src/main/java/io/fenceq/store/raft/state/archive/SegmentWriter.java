@@ -11,16 +11,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Builds a {@link Segment} from at least one row, in key order. It keeps one block per level of the tree in memory. */
-@SuppressWarnings("ByteBufferBackingArray")
+@SuppressWarnings("ByteBufferBackingArray") // A block starts at index 0 of its array.
 final class SegmentWriter implements Closeable {
-    private static final int FIXED_FOOTER_BYTES = 48;
+    private static final int FIXED_FOOTER_BYTES = 52;
 
     private final Path path;
     private final Segment.Origin origin;
     private final BlockWriter file;
 
-    /** The leaf first. None is empty between calls, once it has had an entry. */
-    private final List<RowBlock.Builder> levels = new ArrayList<>();
+    private final ColumnBlock.Builder leaf = new ColumnBlock.Builder();
+
+    /** The parent of the leaves first. No block is empty between calls, once it has had an entry. */
+    private final List<PrefixBlock.Builder> innerBlocks = new ArrayList<>();
 
     private final Map<Integer, Long> maxExpiryByShard = new TreeMap<>();
     private int shard = -1;
@@ -32,33 +34,36 @@ final class SegmentWriter implements Closeable {
         file = new BlockWriter(path, afterStep);
     }
 
-    void addRow(byte[] key, int keyLength, long expiresAtMillis, byte[] value, int valueOffset, int valueLength)
+    void addRow(
+            byte[] key, int keyOffset, int keyLength, long expiresAtMillis, byte[] value, int valueOffset, int valueLength)
             throws IOException {
-        if (Archive.decodeShard(key) != shard || expiresAtMillis > maxExpiryMillis) {
-            shard = Archive.decodeShard(key);
+        if (Archive.decodeShard(key, keyOffset) != shard || expiresAtMillis > maxExpiryMillis) {
+            shard = Archive.decodeShard(key, keyOffset);
             maxExpiryMillis = expiresAtMillis;
             maxExpiryByShard.put(shard, expiresAtMillis);
         }
-        prepareBlock(0).addEntry(key, keyLength, expiresAtMillis, value, valueOffset, valueLength);
+        if (leaf.isFull()) writeLeaf();
+        leaf.addRow(key, keyOffset, keyLength, expiresAtMillis, value, valueOffset, valueLength);
     }
 
     Segment finishSegment() throws IOException {
-        for (int level = 0; level < levels.size() - 1; level++) writeBlock(level);
-        ByteBuffer root = levels.get(levels.size() - 1).output;
+        if (!innerBlocks.isEmpty()) writeLeaf();
+        for (int index = 0; index < innerBlocks.size() - 1; index++) writeInnerBlock(index);
+        ByteBuffer root = innerBlocks.isEmpty() ? leaf.finishBlock() : innerBlocks.get(innerBlocks.size() - 1).output;
         ByteBuffer footer = ByteBuffer.allocate(
                         FIXED_FOOTER_BYTES + maxExpiryByShard.size() * (Character.BYTES + Long.BYTES))
                 .putLong(origin.firstId())
                 .putLong(origin.lastId())
                 .putInt(origin.mergeCount())
                 .putLong(origin.startWallMillis())
-                .putInt(levels.size())
+                .putInt(1 + innerBlocks.size())
                 .putLong(file.getOffset())
                 .putInt(root.position())
                 .putInt(maxExpiryByShard.size());
         maxExpiryByShard.forEach(
                 (index, expiryMillis) -> footer.putShort(index.shortValue()).putLong(expiryMillis));
         file.writeBlock(root.array(), root.position());
-        file.finishFile(footer);
+        file.finishFile(footer.putInt(Segment.FORMAT_VERSION));
         return new Segment(path);
     }
 
@@ -67,18 +72,21 @@ final class SegmentWriter implements Closeable {
         file.close();
     }
 
-    private RowBlock.Builder prepareBlock(int level) throws IOException {
-        if (level == levels.size()) levels.add(new RowBlock.Builder());
-        if (levels.get(level).isFull()) writeBlock(level);
-        return levels.get(level);
+    private void writeLeaf() throws IOException {
+        writeChild(leaf.getLastKey(), leaf.finishBlock(), 0);
     }
 
-    private void writeBlock(int level) throws IOException {
-        RowBlock.Builder block = levels.get(level);
-        long offset = file.getOffset();
-        byte[] length = Ints.toByteArray(block.output.position());
-        file.writeBlock(block.output.array(), block.output.position());
-        prepareBlock(level + 1).addEntry(block.lastKey, block.lastKeyLength, offset, length, 0, length.length);
+    private void writeInnerBlock(int index) throws IOException {
+        PrefixBlock.Builder block = innerBlocks.get(index);
+        writeChild(block.lastKey, block.output, index + 1);
         block.clear();
+    }
+
+    private void writeChild(byte[] lastKey, ByteBuffer block, int parentIndex) throws IOException {
+        long offset = file.getOffset();
+        file.writeBlock(block.array(), block.position());
+        if (parentIndex == innerBlocks.size()) innerBlocks.add(new PrefixBlock.Builder());
+        if (innerBlocks.get(parentIndex).isFull()) writeInnerBlock(parentIndex);
+        innerBlocks.get(parentIndex).addEntry(lastKey, offset, Ints.toByteArray(block.position()));
     }
 }

@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.state;
 
+import static java.util.Objects.requireNonNull;
+import io.fenceq.store.raft.state.archive.ArchiveCursor;
+import java.util.Arrays;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.raft.state.archive.ArchiveView;
@@ -14,7 +17,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
-/** The leases and rows of a {@link RowDatabase} at one instant, which the writer thread chooses by creating it. */
+/** The leases and rows of a {@link RowDatabase} at one instant, which the writer thread chooses by creating it. It is not thread-safe. */
 final class RowSnapshot implements AutoCloseable {
     /** Receives rows, including expired ones. */
     interface Visitor {
@@ -26,6 +29,11 @@ final class RowSnapshot implements AutoCloseable {
     private final Snapshot snapshot;
     private final ArchiveView archivedRows;
     private final Map<Integer, LeaseRecord> leasesByShard;
+
+    /** The archive's first row from {@link #resumeKey} on. Opening a cursor reads every segment, so the next visit continues it. */
+    private @Nullable ArchiveCursor resumedRows;
+
+    private byte[] resumeKey = {};
 
     RowSnapshot(RowDatabase database) throws RocksDBException {
         this.database = database;
@@ -52,12 +60,13 @@ final class RowSnapshot implements AutoCloseable {
                         .setIterateUpperBound(upperBound)
                         .setFillCache(false);
                 var families = new AllFamilies(options, fromStoredKey)) {
-            var rows = new MergedRows(families, archivedRows.openCursor(fromStoredKey), toStoredKey);
-            for (byte[] key = rows.getKey(); key != null; key = rows.getKey()) {
-                if (!visitor.visitRow(key, rows.getStoredValue())) return key;
-                rows.moveToNext();
-            }
-            return null;
+            ArchiveCursor archived = takeArchiveCursor(fromStoredKey);
+            var rows = new MergedRows(families, archived, toStoredKey);
+            byte[] key = rows.getKey();
+            for (; key != null && visitor.visitRow(key, rows.getStoredValue()); key = rows.getKey()) rows.moveToNext();
+            resumedRows = archived;
+            resumeKey = key == null ? toStoredKey : RowFormat.encodeKey(shard, key);
+            return key;
         }
     }
 
@@ -65,6 +74,14 @@ final class RowSnapshot implements AutoCloseable {
     public void close() {
         database.releaseSnapshot(snapshot);
         database.getArchive().releaseView(archivedRows);
+    }
+
+    private ArchiveCursor takeArchiveCursor(byte[] fromStoredKey) throws IOException {
+        ArchiveCursor cursor = resumedRows;
+        resumedRows = null;
+        boolean canResume =
+                cursor != null && Arrays.compareUnsigned(resumeKey, fromStoredKey) <= 0 && !cursor.isBefore(fromStoredKey);
+        return canResume ? requireNonNull(cursor) : archivedRows.openCursor(fromStoredKey);
     }
 
     /** The families are in the order of their keys. */

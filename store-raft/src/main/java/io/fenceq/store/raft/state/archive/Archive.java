@@ -185,12 +185,12 @@ public final class Archive implements Closeable {
 
     /** Returns the high 48 bits of a hash that never changes. The keys of one scan prefix have the same. */
     static long hashKey(byte[] key, int keyLength) {
-        int length = isScanned(key) ? Math.min(keyLength, SCAN_PREFIX_BYTES) : keyLength;
+        int length = isScanned(key, 0) ? Math.min(keyLength, SCAN_PREFIX_BYTES) : keyLength;
         return Hashing.farmHashFingerprint64().hashBytes(key, 0, length).asLong() & ~IndexRun.SLOT_MASK;
     }
 
-    static boolean isScanned(byte[] key) {
-        return key[SHARD_BYTES] == ArchivedKeys.SCANNED_TABLE;
+    static boolean isScanned(byte[] key, int keyOffset) {
+        return key[keyOffset + SHARD_BYTES] == ArchivedKeys.SCANNED_TABLE;
     }
 
     static int decodeShard(byte[] key, int keyOffset) {

@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.state.archive;
 
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,34 +13,37 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The current version of each row in a set of segments, in key order. It includes expired rows. */
+/**
+ * The current version of each row in a set of segments, in key order. It includes expired rows. It reads a segment only once
+ * the rows come near that segment's {@link SegmentCursor#lowerBound}.
+ */
 public final class ArchiveCursor {
+    /** This many seeks wait for the disk together. */
+    private static final int MIN_SEEK_COUNT = 16;
+
+    private final byte[] fromKey;
+    private final Executor seekThreads;
+    private final byte[] previousKey = new byte[RowReader.MAX_KEY_BYTES];
+
+    /** In the order of their lower bounds, each of which exceeds the current key. */
+    private final List<SegmentCursor> unopenedCursors;
+
     /** An element is null after the last row of its segment. */
-    private final @Nullable SegmentCursor[] cursors;
+    private @Nullable SegmentCursor[] cursors = {null};
 
     /** The {@link RowReader#getKeyPrefix} of each cursor's row, which decides nearly every comparison. */
-    private final long[] keyPrefixes;
+    private long[] keyPrefixes = new long[1];
 
     /** A tournament tree of cursor indexes. The root is 1, node n has the children 2n and 2n + 1, and the leaves are last. */
-    private final int[] winners;
-
-    private final byte[] previousKey = new byte[RowReader.MAX_KEY_BYTES];
+    private int[] winners = new int[2];
 
     /** @param inputs cursors that have not been moved */
     ArchiveCursor(List<SegmentCursor> inputs, byte[] fromKey, Executor seekThreads) throws IOException {
-        Queue<SegmentCursor> nonEmptyCursors = new ConcurrentLinkedQueue<>();
-        ParallelReads.readAll(inputs, seekThreads, cursor -> {
-            if (cursor.seekKey(fromKey)) nonEmptyCursors.add(cursor);
-        });
-        cursors = nonEmptyCursors.toArray(new SegmentCursor[Math.max(1, nonEmptyCursors.size())]);
-        keyPrefixes = new long[cursors.length];
-        winners = new int[2 * cursors.length];
-        for (int index = 0; index < cursors.length; index++) {
-            updateKeyPrefix(index);
-            winners[cursors.length + index] = index;
-        }
-        for (int node = cursors.length - 1; node > 0; node--)
-            winners[node] = selectWinner(winners[2 * node], winners[2 * node + 1]);
+        this.fromKey = fromKey;
+        this.seekThreads = seekThreads;
+        unopenedCursors = new ArrayList<>(inputs);
+        unopenedCursors.sort(Comparator.comparing(cursor -> cursor.lowerBound, Arrays::compareUnsigned));
+        openReachedCursors();
     }
 
     public boolean hasRow() {
@@ -66,10 +72,42 @@ public final class ArchiveCursor {
         do {
             advanceWinner();
         } while (keyPrefixes[winners[1]] == keyPrefix && hasRow() && getRow().compareKey(previousKey, 0, keyLength) == 0);
+        if (!unopenedCursors.isEmpty()) openReachedCursors();
+    }
+
+    /** Returns whether the current key is below {@code key}. */
+    public boolean isBefore(byte[] key) {
+        return hasRow() && getRow().compareKey(key, 0, key.length) < 0;
     }
 
     RowReader getRow() {
         return requireNonNull(cursors[winners[1]]).getRow();
+    }
+
+    private void openReachedCursors() throws IOException {
+        while (!unopenedCursors.isEmpty() && !isBefore(unopenedCursors.get(0).lowerBound)) {
+            Queue<SegmentCursor> nonEmptyCursors = new ConcurrentLinkedQueue<>();
+            Arrays.stream(cursors).filter(Objects::nonNull).forEach(nonEmptyCursors::add);
+            List<SegmentCursor> opened =
+                    unopenedCursors.subList(0, Math.min(unopenedCursors.size(), MIN_SEEK_COUNT + cursors.length));
+            ParallelReads.readAll(opened, seekThreads, cursor -> {
+                if (cursor.seekKey(fromKey)) nonEmptyCursors.add(cursor);
+            });
+            opened.clear();
+            buildTree(nonEmptyCursors);
+        }
+    }
+
+    private void buildTree(Queue<SegmentCursor> nonEmptyCursors) {
+        cursors = nonEmptyCursors.toArray(new SegmentCursor[Math.max(1, nonEmptyCursors.size())]);
+        keyPrefixes = new long[cursors.length];
+        winners = new int[2 * cursors.length];
+        for (int index = 0; index < cursors.length; index++) {
+            updateKeyPrefix(index);
+            winners[cursors.length + index] = index;
+        }
+        for (int node = cursors.length - 1; node > 0; node--)
+            winners[node] = selectWinner(winners[2 * node], winners[2 * node + 1]);
     }
 
     private void advanceWinner() throws IOException {

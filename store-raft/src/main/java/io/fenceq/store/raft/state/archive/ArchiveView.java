@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state.archive;
 
+import java.util.List;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
@@ -63,8 +64,13 @@ public final class ArchiveView {
     /** Returns all rows from {@code fromKey} up to {@code toKey}, and then possibly some later ones. */
     public ArchiveCursor openScan(byte[] fromKey, byte[] toKey, Executor seekThreads) throws IOException {
         boolean isOnePrefix =
-                Arrays.mismatch(fromKey, toKey) >= Archive.SCAN_PREFIX_BYTES && Archive.isScanned(fromKey);
-        return openCursor(isOnePrefix ? findSegments(fromKey) : segmentsByFirstId.values(), fromKey, seekThreads);
+                Arrays.mismatch(fromKey, toKey) >= Archive.SCAN_PREFIX_BYTES && Archive.isScanned(fromKey, 0);
+        if (!isOnePrefix) return openCursor(segmentsByFirstId.values(), fromKey, seekThreads);
+        List<SegmentCursor> cursors = findSegments(fromKey).stream()
+                .filter(segment -> segment.scanPositions.mayOverlap(fromKey, toKey))
+                .map(segment -> new SegmentCursor(segment, segment, segment.scanPositions.createLowerBound(fromKey)))
+                .toList();
+        return new ArchiveCursor(cursors, fromKey, seekThreads);
     }
 
     /** Returns all rows from {@code fromKey} on. */
@@ -92,7 +98,7 @@ public final class ArchiveView {
             throws IOException {
         return new ArchiveCursor(
                 segments.stream()
-                        .map(segment -> new SegmentCursor(segment, segment))
+                        .map(SegmentCursor::new)
                         .toList(),
                 fromKey,
                 seekThreads);

@@ -1,5 +1,6 @@
 package io.fenceq.store.raft.state.archive;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -11,6 +12,12 @@ final class MergePolicy {
 
     /** Bounds the disk space that a merge needs. A segment of a quarter of this size is never rewritten. */
     private static final long FULL_SEGMENT_BYTES = 1L << 30;
+
+    /** Under load, the writer's own segments are this large. Rewriting them costs half as much as writing them. */
+    private static final long LARGE_SEGMENT_BYTES = 4 << 20;
+
+    /** Large segments are merged only above this count, which bounds the open files and the seeks of an export. */
+    private static final int MAX_SEGMENT_COUNT = 512;
 
     /** A segment spans at most this part of its rows' lifetime, which bounds the expired rows on disk. */
     private static final int PERIODS_PER_LIFETIME = 16;
@@ -27,9 +34,18 @@ final class MergePolicy {
 
     /** Returns adjacent segments of one lifetime class. They are merged only to limit the number of files. */
     static List<Segment> selectSegments(ArchiveView view, Set<ArchiveFile> busyFiles) {
+        return selectSegments(view, busyFiles, LARGE_SEGMENT_BYTES, MAX_SEGMENT_COUNT);
+    }
+
+    @VisibleForTesting
+    static List<Segment> selectSegments(
+            ArchiveView view, Set<ArchiveFile> busyFiles, long largeSegmentBytes, int maxSegmentCount) {
+        boolean hasTooManySegments = view.segmentsByFirstId.size() > maxSegmentCount;
         Deque<Segment> selected = new ArrayDeque<>();
         for (Segment segment : view.segmentsByFirstId.values()) {
-            if (busyFiles.contains(segment) || segment.sizeBytes >= FULL_SEGMENT_BYTES / 4) {
+            boolean mayRewriteLarge = hasTooManySegments || segment.origin.mergeCount() > 0;
+            long maxBytes = mayRewriteLarge ? FULL_SEGMENT_BYTES / 4 : largeSegmentBytes;
+            if (busyFiles.contains(segment) || segment.sizeBytes >= maxBytes) {
                 selected.clear();
                 continue;
             }

@@ -13,9 +13,7 @@ abstract class RowReader {
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    /** Has at least 8 bytes from {@link #keyOffset} on. */
     final byte[] keyBytes;
-
     final byte[] valueBytes;
     int keyOffset;
     int keyLength;
@@ -28,13 +26,20 @@ abstract class RowReader {
         this.valueBytes = valueBytes;
     }
 
+    /** Returns up to 8 of the {@code length} bytes at {@code offset} as a big-endian number, padded with zeros. */
+    static long readPaddedWord(byte[] bytes, int offset, int length) {
+        if (length >= Long.BYTES) return (long) WORD.get(bytes, offset);
+        long word = 0;
+        for (int i = 0; i < Long.BYTES; i++) word = word << Byte.SIZE | (i < length ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
+        return word;
+    }
+
     /** Returns false after the last entry. */
     abstract boolean readNext() throws IOException;
 
     /** Returns the first 63 bits of the key, padded with zeros. A lower result implies a lower key. */
     final long getKeyPrefix() {
-        long word = (long) WORD.get(keyBytes, keyOffset);
-        return (keyLength >= Long.BYTES ? word : word & ~(-1L >>> (Byte.SIZE * keyLength))) >>> 1;
+        return readPaddedWord(keyBytes, keyOffset, keyLength) >>> 1;
     }
 
     final int compareKey(byte[] other, int otherOffset, int otherLength) {

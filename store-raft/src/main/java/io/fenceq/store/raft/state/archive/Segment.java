@@ -13,7 +13,7 @@ import java.util.function.IntToLongFunction;
 final class Segment extends ArchiveFile {
     static final String EXTENSION = ".segment";
 
-    /** Ends the footer. Version 1 omits it, and has leaves that are {@link PrefixBlock}s. */
+    /** Follows the shards in the footer. Version 1 ends before it, and has leaves that are {@link PrefixBlock}s. */
     static final int FORMAT_VERSION = 2;
 
     private static final int LIFETIME_CLASS_SHIFT = 56;
@@ -22,6 +22,7 @@ final class Segment extends ArchiveFile {
     final Origin origin;
     final int height;
     final ByteBuffer root;
+    final ScanPositions scanPositions;
 
     private final int formatVersion;
     private final char[] shards;
@@ -62,6 +63,7 @@ final class Segment extends ArchiveFile {
             close();
             throw new IOException(path + " has the unknown format version " + formatVersion);
         }
+        scanPositions = formatVersion == 1 ? ScanPositions.ALL : new ScanPositions(footer.getLong(), footer.getLong());
     }
 
     /** A leaf has the level 0. */
@@ -76,7 +78,7 @@ final class Segment extends ArchiveFile {
 
     @Override
     void verifyBlocks() throws IOException {
-        var cursor = new SegmentCursor(this, this);
+        var cursor = new SegmentCursor(this);
         for (boolean hasRow = cursor.seekKey(new byte[0]); hasRow; ) hasRow = cursor.moveToNext();
     }
 

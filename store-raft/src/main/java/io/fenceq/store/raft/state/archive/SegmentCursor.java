@@ -6,18 +6,27 @@ import java.nio.ByteBuffer;
 
 /** Reads the rows of a {@link Segment} from a key on. */
 final class SegmentCursor {
+    static final byte[] NO_BOUND = {};
+
     final Segment segment;
+
+    /** No row that the cursor will return has a lower key. */
+    final byte[] lowerBound;
 
     /** The path to the current row, the leaf first. */
     private final RowReader[] readers;
 
     private final BlockReader leafReader;
 
-    SegmentCursor(Segment segment, BlockReader leafReader) {
+    SegmentCursor(Segment segment) {
+        this(segment, segment, NO_BOUND);
+    }
+
+    SegmentCursor(Segment segment, BlockReader leafReader, byte[] lowerBound) {
+        this.lowerBound = lowerBound;
         this.segment = segment;
         this.leafReader = leafReader;
         readers = new RowReader[segment.height];
-        readers[segment.height - 1] = segment.openBlock(segment.root, segment.height - 1);
     }
 
     /**
@@ -40,6 +49,7 @@ final class SegmentCursor {
 
     /** Call it once, first. Returns false if every key is below {@code fromKey}. */
     boolean seekKey(byte[] fromKey) throws IOException {
+        readers[segment.height - 1] = segment.openBlock(segment.root, segment.height - 1);
         for (int level = readers.length - 1; level >= 0; level--) {
             do {
                 if (!readers[level].readNext()) return false;

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 /** Builds a {@link Segment} from at least one row, in key order. It keeps one block per level of the tree in memory. */
 @SuppressWarnings("ByteBufferBackingArray") // A block starts at index 0 of its array.
 final class SegmentWriter implements Closeable {
-    private static final int FIXED_FOOTER_BYTES = 52;
+    private static final int FIXED_FOOTER_BYTES = 68;
 
     private final Path path;
     private final Segment.Origin origin;
@@ -25,6 +25,7 @@ final class SegmentWriter implements Closeable {
     private final List<PrefixBlock.Builder> innerBlocks = new ArrayList<>();
 
     private final Map<Integer, Long> maxExpiryByShard = new TreeMap<>();
+    private ScanPositions scanPositions = ScanPositions.NONE;
     private int shard = -1;
     private long maxExpiryMillis;
 
@@ -42,6 +43,7 @@ final class SegmentWriter implements Closeable {
             maxExpiryMillis = expiresAtMillis;
             maxExpiryByShard.put(shard, expiresAtMillis);
         }
+        if (Archive.isScanned(key, keyOffset)) scanPositions = scanPositions.includeKey(key, keyOffset, keyLength);
         if (leaf.isFull()) writeLeaf();
         leaf.addRow(key, keyOffset, keyLength, expiresAtMillis, value, valueOffset, valueLength);
     }
@@ -62,8 +64,9 @@ final class SegmentWriter implements Closeable {
                 .putInt(maxExpiryByShard.size());
         maxExpiryByShard.forEach(
                 (index, expiryMillis) -> footer.putShort(index.shortValue()).putLong(expiryMillis));
+        footer.putInt(Segment.FORMAT_VERSION).putLong(scanPositions.min()).putLong(scanPositions.max());
         file.writeBlock(root.array(), root.position());
-        file.finishFile(footer.putInt(Segment.FORMAT_VERSION));
+        file.finishFile(footer);
         return new Segment(path);
     }
 

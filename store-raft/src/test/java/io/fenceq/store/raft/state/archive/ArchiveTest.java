@@ -1,5 +1,9 @@
 package io.fenceq.store.raft.state.archive;
 
+import com.google.common.io.Resources;
+import java.util.function.IntFunction;
+import java.util.NavigableMap;
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -157,6 +161,102 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
         assertEquals(Longs.asList(segmentIds), foundIds);
     }
 
+    /** The positions of the segments overlap, and some keys end before their position does. */
+    @Test
+    void scanOfAPrefixReturnsLastVersionOfEachKeyInItsRange() throws IOException {
+        var random = new Random(1);
+        NavigableMap<byte[], String> expectedRows = new TreeMap<>(Arrays::compareUnsigned);
+        for (int segment = 0; segment < 100; segment++) {
+            Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+            int firstPosition = random.nextInt(240);
+            for (int row = 0; row < 10; row++) {
+                byte[] key = createScannedKey(random.nextInt(3), firstPosition + random.nextInt(16));
+                keys.add(Arrays.copyOf(key, key.length + 4 * random.nextInt(3)));
+            }
+            for (byte[] key : keys) expectedRows.put(key, "segment " + segment);
+            writeStoredKeys(keys, "segment " + segment);
+        }
+
+        for (int scan = 0; scan < 50; scan++) {
+            int fromPosition = random.nextInt(255);
+            byte[] fromKey = createScannedKey(1, fromPosition);
+            byte[] toKey = createScannedKey(1, random.nextInt(fromPosition + 1, 256));
+            assertEquals(
+                    List.copyOf(expectedRows.subMap(fromKey, toKey).values()), scanValues(fromKey, toKey, Integer.MAX_VALUE));
+        }
+    }
+
+    @Test
+    void pageOfAPrefixReadsOnlyTheSegmentsNearItsPositions() throws IOException {
+        for (int position = 0; position < 100; position++)
+            writeStoredKeys(List.of(createScannedKey(0, position), createScannedKey(1, position)), "v".repeat(20_000));
+        List<Segment> segments = archive.getView().segmentsByFirstId.values().asList();
+        for (int position : List.of(9, 99)) Files.write(segments.get(position).path, new byte[0]);
+
+        assertEquals(30, scanValues(createScannedKey(1, 10), createScannedKey(1, 255), 30).size());
+        assertEquals(89, scanValues(createScannedKey(1, 10), createScannedKey(1, 98, 1), 100).size());
+        assertThrows(IOException.class, () -> scanValues(createScannedKey(1, 10), createScannedKey(1, 255), 100));
+    }
+
+    @Test
+    void mergesLargeSegmentsOnlyAboveTheLimitOnTheirCount() throws IOException {
+        int segmentCount = MergePolicy.SEGMENTS_PER_MERGE + 1;
+        for (int row = 0; row < segmentCount; row++) writeRows(row, 1, unused -> WEEK_MILLIS, "v".repeat(1000));
+        ArchiveView view = archive.getView();
+        List<Segment> oldest = view.segmentsByFirstId.values().asList().subList(0, MergePolicy.SEGMENTS_PER_MERGE);
+
+        assertEquals(List.of(), MergePolicy.selectSegments(view, Set.of(), 1000, segmentCount));
+        assertEquals(oldest, MergePolicy.selectSegments(view, Set.of(), 1000, segmentCount - 1));
+        assertEquals(oldest, MergePolicy.selectSegments(view, Set.of(), 2000, segmentCount));
+    }
+
+    @Test
+    void mergesRowsThatAreLargerThanATransfer() throws IOException {
+        IntFunction<String> createValue = row -> (row + ",").repeat(row % 8 == 0 ? 500_000 : 30_000);
+        int rowCount = MergePolicy.SEGMENTS_PER_MERGE;
+        for (int row = 0; row < rowCount; row++)
+            writeStoredKeys(List.of(createStoredKey(row), createStoredKey(rowCount + row)), createValue.apply(row));
+        runMaintenance(1 << 20);
+
+        assertEquals(1, archive.getStatistics().get("archive_segments"));
+        for (int row = 0; row < 2 * rowCount; row++) assertEquals(createValue.apply(row % rowCount), readRow(row));
+    }
+
+    /** Release 0.4.1's format: the rows 0 to 999 have the values "old 0" to "old 999", and are kept forever. */
+    @Test
+    void readsAndMergesTheFilesOfStateFormat3() throws IOException {
+        closeArchive();
+        for (String name : List.of("1.segment", "2.index")) {
+            Files.write(directory.resolve(name), Resources.toByteArray(Resources.getResource("archive-format-3/" + name)));
+            Archive.verifyFile(directory.resolve(name));
+        }
+        durableManifest = "1.segment -3754421928884938240\n2.index -6849984537426591295".getBytes(UTF_8);
+        openArchive();
+        for (int row = 0; row < 1000; row++) assertEquals("old " + row, readRow(row));
+
+        for (int row = 1; row < MergePolicy.SEGMENTS_PER_MERGE; row++) writeRows(row, 1, unused -> Long.MAX_VALUE - 1, "new");
+        runMaintenance(1 << 20);
+
+        assertEquals(1, archive.getStatistics().get("archive_segments"));
+        for (int row = 0; row < 1000; row++)
+            assertEquals(row > 0 && row < MergePolicy.SEGMENTS_PER_MERGE ? "new" : "old " + row, readRow(row));
+    }
+
+    @Test
+    void refusesASegmentOfAnUnknownFormat() throws IOException {
+        writeRows(0, 1, row -> WEEK_MILLIS, "value");
+        Path file = directory.resolve("1.segment");
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        int footerEnd = content.limit() - 2 * Integer.BYTES;
+        int footerStart = footerEnd - content.getInt(footerEnd + Integer.BYTES);
+        content.putInt(footerEnd - 2 * Long.BYTES - Integer.BYTES, 99);
+        byte[] footer = Arrays.copyOfRange(content.array(), footerStart, footerEnd);
+        Files.write(file, content.putInt(footerEnd, ArchiveFile.computeChecksum(footer, footer.length)).array());
+
+        IOException failure = assertThrows(IOException.class, () -> Archive.verifyFile(file));
+        assertTrue(failure.getMessage().endsWith("unknown format version 99"), failure.getMessage());
+    }
+
     @Test
     void keepsReplacedFilesForACrashAndForARetainedView() throws IOException {
         for (int row = 0; row < MergePolicy.SEGMENTS_PER_MERGE; row++)
@@ -274,6 +374,28 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
                     getExpiry.applyAsLong(row));
         }
         writeMutations(builder.build());
+    }
+
+    private void writeStoredKeys(Collection<byte[]> sortedKeys, String value) throws IOException {
+        var builder = new Mutations.Builder();
+        for (byte[] key : sortedKeys)
+            builder.put(Arrays.copyOfRange(key, Archive.SHARD_BYTES, key.length), value.getBytes(UTF_8), WEEK_MILLIS);
+        writeMutations(builder.build());
+    }
+
+    private List<String> scanValues(byte[] fromKey, byte[] toKey, int maxCount) throws IOException {
+        List<String> values = new ArrayList<>();
+        ArchiveCursor rows = archive.getView().openScan(fromKey, toKey, Runnable::run);
+        for (; values.size() < maxCount && rows.isBefore(toKey); rows.moveToNext())
+            values.add(new String(rows.getValue(), UTF_8));
+        return values;
+    }
+
+    private static byte[] createScannedKey(int prefix, int... position) {
+        byte[] key = Arrays.copyOf(
+                new byte[] {0, SHARD, ArchivedKeys.SCANNED_TABLE, (byte) prefix}, Archive.SCAN_PREFIX_BYTES + position.length);
+        for (int i = 0; i < position.length; i++) key[Archive.SCAN_PREFIX_BYTES + i] = (byte) position[i];
+        return key;
     }
 
     private void writeMutations(Mutations mutations) throws IOException {

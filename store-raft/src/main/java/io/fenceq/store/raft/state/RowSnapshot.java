@@ -1,13 +1,14 @@
 package io.fenceq.store.raft.state;
 
 import static java.util.Objects.requireNonNull;
-import io.fenceq.store.raft.state.archive.ArchiveCursor;
-import java.util.Arrays;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.raft.state.archive.ArchiveCursor;
 import io.fenceq.store.raft.state.archive.ArchiveView;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,9 @@ final class RowSnapshot implements AutoCloseable {
     private ArchiveCursor takeArchiveCursor(byte[] fromStoredKey) throws IOException {
         ArchiveCursor cursor = resumedRows;
         resumedRows = null;
-        boolean canResume =
-                cursor != null && Arrays.compareUnsigned(resumeKey, fromStoredKey) <= 0 && !cursor.isBefore(fromStoredKey);
+        boolean canResume = cursor != null
+                && Arrays.compareUnsigned(resumeKey, fromStoredKey) <= 0
+                && !cursor.isBefore(fromStoredKey);
         return canResume ? requireNonNull(cursor) : archivedRows.openCursor(fromStoredKey);
     }
 

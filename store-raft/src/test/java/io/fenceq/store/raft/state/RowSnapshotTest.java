@@ -18,16 +18,19 @@ final class RowSnapshotTest {
 
     /** A visit may continue the cursor of the previous one, which ended at, before or after its first key. */
     @Test
-    void visitsTheArchivedRowsFromAnyKeyAfterAnyOtherVisit(@TempDir Path directory) throws IOException, RocksDBException {
+    void visitsTheArchivedRowsFromAnyKeyAfterAnyOtherVisit(@TempDir Path directory)
+            throws IOException, RocksDBException {
         var random = new Random(1);
         var numbers = new TreeSet<Integer>();
         try (var replica = new TestReplica(directory, TestReplica.SMALL_BUDGET_BYTES);
                 var resources = new StorageResources(TestReplica.SMALL_BUDGET_BYTES, 1, directory)) {
             for (int segment = 0; segment < 3; segment++) {
-                replica.commitMutations(0, mutations -> random.ints(5, 0, 30).forEach(number -> {
-                    numbers.add(number);
-                    mutations.put(new byte[] {TABLE, (byte) number}, new byte[1], 1000);
-                }));
+                replica.commitMutations(
+                        0,
+                        mutations -> random.ints(5, 0, 30).forEach(number -> {
+                            numbers.add(number);
+                            mutations.put(new byte[] {TABLE, (byte) number}, new byte[1], 1000);
+                        }));
                 replica.flushState();
             }
             replica.getMachine().close();

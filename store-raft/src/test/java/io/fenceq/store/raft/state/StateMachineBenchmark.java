@@ -1,9 +1,7 @@
 package io.fenceq.store.raft.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.ByteOrder;
-import java.util.UUID;
 import static io.fenceq.store.Mutations.NEVER_EXPIRES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
@@ -16,6 +14,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -168,8 +168,15 @@ final class StateMachineBenchmark {
     private byte[] createFinishedRecord(long task) {
         long random = mixBits(task + 1);
         ByteBuffer record = ByteBuffer.allocate(53).order(ByteOrder.LITTLE_ENDIAN);
-        record.put((byte) 0).putInt((int) task).putLong(mixBits(task + 2)).putInt((int) task).putInt((int) (2 * task));
-        record.putInt((int) shardTimeMillis).put((byte) 2).putInt((int) shardTimeMillis).putShort((short) 0x34af);
+        record.put((byte) 0)
+                .putInt((int) task)
+                .putLong(mixBits(task + 2))
+                .putInt((int) task)
+                .putInt((int) (2 * task));
+        record.putInt((int) shardTimeMillis)
+                .put((byte) 2)
+                .putInt((int) shardTimeMillis)
+                .putShort((short) 0x34af);
         record.put(WORKER_PREFIX).put((byte) (random & 7));
         return finishRecord(record, random, 9);
     }
@@ -185,7 +192,9 @@ final class StateMachineBenchmark {
     private static byte[] finishRecord(ByteBuffer record, long random, int tagBytes) {
         record.put((byte) (random >> 8));
         if (random < 0) record.put((byte) (random >> 16 & 3));
-        return Arrays.copyOf(record.put(PAYLOAD, 0, tagBytes).array(), record.position());
+        byte[] bytes = new byte[record.put(PAYLOAD, 0, tagBytes).position()];
+        record.get(0, bytes);
+        return bytes;
     }
 
     private void runPhase(String name, TaskStep step) throws IOException {

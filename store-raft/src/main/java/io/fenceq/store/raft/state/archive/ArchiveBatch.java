@@ -34,7 +34,8 @@ public final class ArchiveBatch implements Closeable {
         int slot = getSlot(Segment.getLifetimeClass(expiresAtMillis - shardTimeMillis));
         int keyLength = Archive.SHARD_BYTES + put.getKeyLength();
         ByteBuffer.wrap(key).putShort((short) shard).put(source, put.getKeyOffset(), put.getKeyLength());
-        writers.get(slot).addRow(key, 0, keyLength, expiresAtMillis, source, put.getValueOffset(), put.getValueLength());
+        writers.get(slot)
+                .addRow(key, 0, keyLength, expiresAtMillis, source, put.getValueOffset(), put.getValueLength());
         entries[entryCount++] = Archive.hashKey(key, keyLength) | slot;
     }
 

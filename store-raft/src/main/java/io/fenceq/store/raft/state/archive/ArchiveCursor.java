@@ -1,13 +1,13 @@
 package io.fenceq.store.raft.state.archive;
 
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -71,7 +71,9 @@ public final class ArchiveCursor {
         System.arraycopy(row.keyBytes, row.keyOffset, previousKey, 0, keyLength);
         do {
             advanceWinner();
-        } while (keyPrefixes[winners[1]] == keyPrefix && hasRow() && getRow().compareKey(previousKey, 0, keyLength) == 0);
+        } while (keyPrefixes[winners[1]] == keyPrefix
+                && hasRow()
+                && getRow().compareKey(previousKey, 0, keyLength) == 0);
         if (!unopenedCursors.isEmpty()) openReachedCursors();
     }
 

@@ -1,6 +1,5 @@
 package io.fenceq.store.raft.state.archive;
 
-import java.util.List;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Iterables;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -96,12 +96,7 @@ public final class ArchiveView {
 
     private static ArchiveCursor openCursor(Collection<Segment> segments, byte[] fromKey, Executor seekThreads)
             throws IOException {
-        return new ArchiveCursor(
-                segments.stream()
-                        .map(SegmentCursor::new)
-                        .toList(),
-                fromKey,
-                seekThreads);
+        return new ArchiveCursor(segments.stream().map(SegmentCursor::new).toList(), fromKey, seekThreads);
     }
 
     private Set<Segment> findSegments(byte[] key) throws IOException {

@@ -63,7 +63,8 @@ final class ColumnBlock {
                 int valueLength) {
             int lastKeyEnd = lastKeyOffset + lastKeyLength;
             checkState(
-                    Arrays.compareUnsigned(records, lastKeyOffset, lastKeyEnd, key, keyOffset, keyOffset + keyLength) < 0,
+                    Arrays.compareUnsigned(records, lastKeyOffset, lastKeyEnd, key, keyOffset, keyOffset + keyLength)
+                            < 0,
                     "the keys of a segment must increase");
             int offset = recordBytes;
             int recordLength = keyLength + Long.BYTES + valueLength;
@@ -226,7 +227,8 @@ final class ColumnBlock {
             int source = sourceOffset;
             for (int target = targetOffset; target < targetOffset + recordLength; ) {
                 int length = Byte.toUnsignedInt(block[source++]);
-                for (int i = 0; i < length; i += Long.BYTES) copyWords(source + i, 0, target + i, stride, groupRowCount);
+                for (int i = 0; i < length; i += Long.BYTES)
+                    copyWords(source + i, 0, target + i, stride, groupRowCount);
                 source += length;
                 target += length;
                 int width = block[source++];

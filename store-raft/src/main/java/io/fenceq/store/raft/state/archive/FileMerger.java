@@ -30,10 +30,18 @@ final class FileMerger {
         try (Closer readers = Closer.create();
                 var writer = new SegmentWriter(path, origin, afterStep)) {
             List<SegmentCursor> cursors = new ArrayList<>();
-            for (Segment input : inputs) cursors.add(new SegmentCursor(input, readers.register(new ReadAhead(input)), SegmentCursor.NO_BOUND));
+            for (Segment input : inputs)
+                cursors.add(new SegmentCursor(input, readers.register(new ReadAhead(input)), SegmentCursor.NO_BOUND));
             for (var rows = new ArchiveCursor(cursors, new byte[0], Runnable::run); rows.hasRow(); rows.moveToNext()) {
                 RowReader row = rows.getRow();
-                writer.addRow(row.keyBytes, row.keyOffset, row.keyLength, row.number, row.valueBytes, row.valueOffset, row.valueLength);
+                writer.addRow(
+                        row.keyBytes,
+                        row.keyOffset,
+                        row.keyLength,
+                        row.number,
+                        row.valueBytes,
+                        row.valueOffset,
+                        row.valueLength);
             }
             return writer.finishSegment();
         }

@@ -1,15 +1,9 @@
 package io.fenceq.store.raft.state.archive;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.fenceq.store.Mutations;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**

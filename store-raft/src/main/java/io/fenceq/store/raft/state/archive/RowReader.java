@@ -30,7 +30,8 @@ abstract class RowReader {
     static long readPaddedWord(byte[] bytes, int offset, int length) {
         if (length >= Long.BYTES) return (long) WORD.get(bytes, offset);
         long word = 0;
-        for (int i = 0; i < Long.BYTES; i++) word = word << Byte.SIZE | (i < length ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
+        for (int i = 0; i < Long.BYTES; i++)
+            word = word << Byte.SIZE | (i < length ? Byte.toUnsignedInt(bytes[offset + i]) : 0);
         return word;
     }
 

@@ -34,6 +34,7 @@ record ScanPositions(long min, long max) {
     }
 
     private static long readPosition(byte[] key, int keyOffset, int keyLength) {
-        return RowReader.readPaddedWord(key, keyOffset + Archive.SCAN_PREFIX_BYTES, keyLength - Archive.SCAN_PREFIX_BYTES);
+        return RowReader.readPaddedWord(
+                key, keyOffset + Archive.SCAN_PREFIX_BYTES, keyLength - Archive.SCAN_PREFIX_BYTES);
     }
 }

@@ -34,7 +34,8 @@ final class SegmentCursor {
      * another version. Among equal expiries, a later version had less time left, or else has the higher file number.
      */
     static int compareRows(SegmentCursor left, SegmentCursor right) {
-        int order = left.getRow().compareKey(right.getRow().keyBytes, right.getRow().keyOffset, right.getRow().keyLength);
+        int order =
+                left.getRow().compareKey(right.getRow().keyBytes, right.getRow().keyOffset, right.getRow().keyLength);
         if (order != 0) return order;
         return ComparisonChain.start()
                 .compare(right.getRow().number, left.getRow().number)

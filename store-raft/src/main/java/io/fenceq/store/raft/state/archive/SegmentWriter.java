@@ -36,7 +36,13 @@ final class SegmentWriter implements Closeable {
     }
 
     void addRow(
-            byte[] key, int keyOffset, int keyLength, long expiresAtMillis, byte[] value, int valueOffset, int valueLength)
+            byte[] key,
+            int keyOffset,
+            int keyLength,
+            long expiresAtMillis,
+            byte[] value,
+            int valueOffset,
+            int valueLength)
             throws IOException {
         if (Archive.decodeShard(key, keyOffset) != shard || expiresAtMillis > maxExpiryMillis) {
             shard = Archive.decodeShard(key, keyOffset);

@@ -1,9 +1,5 @@
 package io.fenceq.store.raft.state.archive;
 
-import com.google.common.io.Resources;
-import java.util.function.IntFunction;
-import java.util.NavigableMap;
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.MutationReader;
@@ -23,13 +20,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -182,7 +182,8 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
             byte[] fromKey = createScannedKey(1, fromPosition);
             byte[] toKey = createScannedKey(1, random.nextInt(fromPosition + 1, 256));
             assertEquals(
-                    List.copyOf(expectedRows.subMap(fromKey, toKey).values()), scanValues(fromKey, toKey, Integer.MAX_VALUE));
+                    List.copyOf(expectedRows.subMap(fromKey, toKey).values()),
+                    scanValues(fromKey, toKey, Integer.MAX_VALUE));
         }
     }
 
@@ -193,8 +194,14 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
         List<Segment> segments = archive.getView().segmentsByFirstId.values().asList();
         for (int position : List.of(9, 99)) Files.write(segments.get(position).path, new byte[0]);
 
-        assertEquals(30, scanValues(createScannedKey(1, 10), createScannedKey(1, 255), 30).size());
-        assertEquals(89, scanValues(createScannedKey(1, 10), createScannedKey(1, 98, 1), 100).size());
+        assertEquals(
+                30,
+                scanValues(createScannedKey(1, 10), createScannedKey(1, 255), 30)
+                        .size());
+        assertEquals(
+                89,
+                scanValues(createScannedKey(1, 10), createScannedKey(1, 98, 1), 100)
+                        .size());
         assertThrows(IOException.class, () -> scanValues(createScannedKey(1, 10), createScannedKey(1, 255), 100));
     }
 
@@ -227,14 +234,16 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
     void readsAndMergesTheFilesOfStateFormat3() throws IOException {
         closeArchive();
         for (String name : List.of("1.segment", "2.index")) {
-            Files.write(directory.resolve(name), Resources.toByteArray(Resources.getResource("archive-format-3/" + name)));
+            Files.write(
+                    directory.resolve(name), Resources.toByteArray(Resources.getResource("archive-format-3/" + name)));
             Archive.verifyFile(directory.resolve(name));
         }
         durableManifest = "1.segment -3754421928884938240\n2.index -6849984537426591295".getBytes(UTF_8);
         openArchive();
         for (int row = 0; row < 1000; row++) assertEquals("old " + row, readRow(row));
 
-        for (int row = 1; row < MergePolicy.SEGMENTS_PER_MERGE; row++) writeRows(row, 1, unused -> Long.MAX_VALUE - 1, "new");
+        for (int row = 1; row < MergePolicy.SEGMENTS_PER_MERGE; row++)
+            writeRows(row, 1, unused -> Long.MAX_VALUE - 1, "new");
         runMaintenance(1 << 20);
 
         assertEquals(1, archive.getStatistics().get("archive_segments"));
@@ -251,7 +260,10 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
         int footerStart = footerEnd - content.getInt(footerEnd + Integer.BYTES);
         content.putInt(footerEnd - 2 * Long.BYTES - Integer.BYTES, 99);
         byte[] footer = Arrays.copyOfRange(content.array(), footerStart, footerEnd);
-        Files.write(file, content.putInt(footerEnd, ArchiveFile.computeChecksum(footer, footer.length)).array());
+        Files.write(
+                file,
+                content.putInt(footerEnd, ArchiveFile.computeChecksum(footer, footer.length))
+                        .array());
 
         IOException failure = assertThrows(IOException.class, () -> Archive.verifyFile(file));
         assertTrue(failure.getMessage().endsWith("unknown format version 99"), failure.getMessage());
@@ -393,7 +405,8 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
 
     private static byte[] createScannedKey(int prefix, int... position) {
         byte[] key = Arrays.copyOf(
-                new byte[] {0, SHARD, ArchivedKeys.SCANNED_TABLE, (byte) prefix}, Archive.SCAN_PREFIX_BYTES + position.length);
+                new byte[] {0, SHARD, ArchivedKeys.SCANNED_TABLE, (byte) prefix},
+                Archive.SCAN_PREFIX_BYTES + position.length);
         for (int i = 0; i < position.length; i++) key[Archive.SCAN_PREFIX_BYTES + i] = (byte) position[i];
         return key;
     }

@@ -31,7 +31,8 @@ final class ColumnBlockTest {
             List<Row> rows = new ArrayList<>();
             do {
                 byte[] value = new byte[minValueLength + random.nextInt(lengthCount)];
-                for (int i = 0; i < value.length; i++) value[i] = (byte) (i % varyingInterval == 0 ? random.nextInt() : i);
+                for (int i = 0; i < value.length; i++)
+                    value[i] = (byte) (i % varyingInterval == 0 ? random.nextInt() : i);
                 int keyLength = Integer.BYTES + random.nextInt(Math.min(lengthCount, RowReader.MAX_KEY_BYTES - 3));
                 rows.add(addRow(keyLength, random.nextLong() >> (round % Long.SIZE), value));
             } while (!builder.isFull() && random.nextInt(300) > 0);
@@ -45,7 +46,8 @@ final class ColumnBlockTest {
                 assertEquals(row.expiresAtMillis, reader.number);
                 assertArrayEquals(
                         row.value,
-                        Arrays.copyOfRange(reader.valueBytes, reader.valueOffset, reader.valueOffset + reader.valueLength));
+                        Arrays.copyOfRange(
+                                reader.valueBytes, reader.valueOffset, reader.valueOffset + reader.valueLength));
             }
             assertFalse(reader.readNext());
         }
@@ -56,7 +58,12 @@ final class ColumnBlockTest {
         int rowCount = 0;
         for (; !builder.isFull(); rowCount++) {
             ByteBuffer value = ByteBuffer.allocate(50 + rowCount % 2);
-            addRow(19, 1L << 40, value.putLong(3, random.nextLong()).putInt(30, random.nextInt()).array());
+            addRow(
+                    19,
+                    1L << 40,
+                    value.putLong(3, random.nextLong())
+                            .putInt(30, random.nextInt())
+                            .array());
         }
 
         // Each row has its group, one byte of its key, and 12 of its value.

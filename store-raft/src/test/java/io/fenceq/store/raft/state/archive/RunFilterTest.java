@@ -23,7 +23,9 @@ final class RunFilterTest {
 
         assertEquals(
                 ENTRY_COUNT,
-                Arrays.stream(entries).filter(entry -> filter.mayContain(entry & ~IndexRun.SLOT_MASK)).count());
+                Arrays.stream(entries)
+                        .filter(entry -> filter.mayContain(entry & ~IndexRun.SLOT_MASK))
+                        .count());
         long passedCount = random.longs(ABSENT_COUNT).filter(filter::mayContain).count();
         assertTrue(passedCount <= maxRate * ABSENT_COUNT, "passedCount=" + passedCount);
         filter.releaseMemory();

@@ -11,6 +11,7 @@ import io.fenceq.cli.cluster.ClusterOptions;
 import io.fenceq.cli.cluster.LocalCluster;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.client.FenceqClient;
+import io.fenceq.client.TaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.postgres.LocalPostgres;
@@ -135,6 +136,55 @@ class BackupTest {
                     "--store=" + server.getUrl("missing") + "&password=secret");
             refusal.assertFailure("fenceq: cannot use jdbc:postgresql://127.0.0.1:" + server.getPort() + "/missing: ");
             assertFalse(refusal.output().contains("secret"), refusal.output());
+        }
+    }
+
+    @Test
+    @RequiresPostgres
+    void continuousBackupOutlastsAFullDiskAndMovesToPostgres() throws Exception {
+        String backup = directory.resolve("continuous").toString();
+        try (var server = new LocalPostgres();
+                var cluster = startCluster("nodes", null, null);
+                var client = connectClient(cluster);
+                var follower = new FollowerProcess(directory, getStoreOption(cluster), backup)) {
+            server.startAsPrimary();
+            try (var connection = server.openConnection("postgres");
+                    var statement = connection.createStatement()) {
+                statement.execute("CREATE DATABASE standby");
+            }
+            follower.startProcess();
+            follower.waitForCutAfter(Instant.EPOCH);
+            follower.killProcess();
+            client.createQueue("large", "large");
+            for (int index = 0; index < 4; index++)
+                client.enqueueTask("large", TaskRequest.of("task-" + index, "x".repeat(1_000_000)));
+            follower.runWithFileLimit(2_048).assertFailure("cannot write");
+            runCommand("backup", "verify", backup).assertSuccess("is intact");
+
+            String standbyOption = "--store=" + server.getUrl("standby");
+            LeasedTask leased;
+            try (var standby = FollowerProcess.createStandby(directory, standbyOption, backup)) {
+                standby.startProcess();
+                follower.startProcess();
+                leased = new SampleQueues(client, "sample-").createQueues();
+                standby.waitForCutAfter(Instant.now());
+                runCommand("backup", "switchover", getStoreOption(cluster), backup)
+                        .assertSuccess("final cut");
+                runCommand("backup", "promote", standbyOption, backup).assertSuccess("Nothing is lost");
+            }
+            runCommand("backup", "restore", "--store=" + server.getUrl("postgres"), backup)
+                    .assertSuccess("will run again");
+            for (String database : List.of("standby", "postgres")) {
+                try (var moved = startCluster(database, server.getUrl(database), null);
+                        var movedClient = connectClient(moved)) {
+                    var queues = new SampleQueues(movedClient, "sample-");
+                    queues.checkUnchanged();
+                    assertEquals(4, movedClient.getQueue("large").getCounts().getReady());
+                    assertEquals(database.equals("postgres"), queues.isPaused("main"));
+                    if (database.equals("standby")) queues.finishLeasedTask(leased.getReceipt());
+                    else queues.checkReceiptPredatesRestore(leased.getReceipt());
+                }
+            }
         }
     }
 

@@ -20,14 +20,11 @@ import io.fenceq.system.ReplicaSetCluster.Replica;
 import io.fenceq.verification.dataloss.DataLoss;
 import io.fenceq.verification.dataloss.DataLossRun;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,12 +119,8 @@ class DataLossHistoryTest {
         runCommand("backup", "follow", storeOption, backup).assertFailure("the backup of another store");
         runCommand("backup", "restore", storeOption, backup, "--until=" + Instant.now())
                 .assertFailure("is beyond the backup");
-        CommandOutcome restore = runCommand("backup", "restore", storeOption, backup, "--until=" + until);
-        Matcher cutTime = Pattern.compile("last cut is as of (\\S+)\\.\n").matcher(restore.output());
-        assertTrue(restore.exitStatus() == 0 && cutTime.find(), restore.output());
-        long cutNanos = System.nanoTime()
-                - Duration.between(Instant.parse(cutTime.group(1)), Instant.now())
-                        .toNanos();
+        long cutNanos = runCommand("backup", "restore", storeOption, backup, "--until=" + until)
+                .parseCutNanos();
         cluster.startBroker();
         runCommand("backup", "resume", "--address=" + cluster.brokerAddress, backup)
                 .assertSuccess("The replay has ended");
@@ -255,6 +248,10 @@ class DataLossHistoryTest {
     }
 
     private Response sendRequest(Request request) {
+        return sendRequest(client, request);
+    }
+
+    static Response sendRequest(FenceqClient client, Request request) {
         try {
             return client.callAsync(request).join();
         } catch (CompletionException e) {

@@ -16,7 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs {@code backup follow}. */
+/** Runs {@code backup follow} or {@code backup restore --follow}. */
 final class FollowerProcess implements AutoCloseable {
     private final String httpAddress = LoopbackPorts.reserveAddress();
     private final List<String> command = new ArrayList<>(
@@ -25,8 +25,28 @@ final class FollowerProcess implements AutoCloseable {
     private Process process;
 
     FollowerProcess(Path logDirectory, String storeOption, String backupDirectory) throws IOException {
-        logFile = logDirectory.resolve("follower.log");
-        command.addAll(List.of("backup", "follow", storeOption, "--http-listen=" + httpAddress, backupDirectory));
+        this(logDirectory.resolve("follower.log"), List.of("backup", "follow", storeOption, backupDirectory));
+    }
+
+    private FollowerProcess(Path logFile, List<String> arguments) throws IOException {
+        this.logFile = logFile;
+        command.addAll(arguments);
+        command.add("--http-listen=" + httpAddress);
+    }
+
+    static FollowerProcess createStandby(Path logDirectory, String storeOption, String backupDirectory)
+            throws IOException {
+        return new FollowerProcess(
+                logDirectory.resolve("standby.log"),
+                List.of("backup", "restore", "--follow", storeOption, backupDirectory));
+    }
+
+    /** Runs the command with a limit on the size of a file, at which a write fails as on a full disk. */
+    CommandOutcome runWithFileLimit(int kibibytes) throws IOException, InterruptedException {
+        List<String> limited =
+                new ArrayList<>(List.of("bash", "-c", "ulimit -f " + kibibytes + " && exec \"$@\"", "bash"));
+        limited.addAll(command);
+        return CommandOutcome.runProcess(new ProcessBuilder(limited));
     }
 
     void startProcess() throws IOException {

@@ -129,6 +129,14 @@ final class ReplicaSetCluster implements AutoCloseable {
     void killBroker() throws IOException {
         Assertions.assertTrue(broker.isAlive(), Files.readString(brokerLog));
         broker.destroyForcibly().onExit().join();
+        broker = null;
+    }
+
+    /** Returns the broker's log. */
+    String waitForBrokerExit() throws IOException {
+        broker.onExit().join();
+        broker = null;
+        return Files.readString(brokerLog);
     }
 
     @Override

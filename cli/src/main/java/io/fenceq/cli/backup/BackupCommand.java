@@ -20,7 +20,9 @@ import picocli.CommandLine.Parameters;
             BackupCommand.CreateCommand.class,
             FollowCommand.class,
             BackupCommand.VerifyCommand.class,
-            BackupCommand.RestoreCommand.class,
+            RestoreCommand.class,
+            SwitchoverCommand.class,
+            PromoteCommand.class,
             ResumeCommand.class
         })
 public final class BackupCommand {
@@ -56,15 +58,20 @@ public final class BackupCommand {
             throws IOException, InterruptedException {
         String description = BackupRestorer.restoreBackup(
                 backup, (eventLoop, shardCount) -> location.connectForRestore(eventLoop, security, shardCount));
+        printRestoreAdvice("Restored " + description, backup.getPath());
+    }
+
+    /** {@code summary} ends with the time as of which the store has its data. */
+    static void printRestoreAdvice(String summary, Path backupPath) {
         System.out.printf("""
-                Restored %s.
+                %s.
                 - Tasks that were completed after that time will run again.
                 - Tasks that were enqueued after that time may be missing. Enqueue them again with the same task keys.
                 - Queue changes, cancellations and repairs after that time may be undone.
                 - Old receipts are invalid. New task IDs and attempt numbers are above those of the old cluster.
                 - Every queue is paused. Stop the old cluster permanently, enqueue the missing tasks, and then run:
                   fenceq backup resume %s
-                """, description, backup.getPath());
+                """, summary, backupPath);
     }
 
     @Command(name = "create", description = "Copy the store to a new file while it serves, as of one instant.")
@@ -105,24 +112,6 @@ public final class BackupCommand {
                 System.out.println(parameters.path + " is intact: "
                         + backup.verifyContent().text() + ".");
             }
-            return 0;
-        }
-    }
-
-    @Command(
-            name = "restore",
-            description =
-                    "Write a backup into a new store, before any broker has connected to it. Every queue starts paused.")
-    static final class RestoreCommand implements Callable<Integer> {
-        @Mixin
-        BackupParameters parameters = new BackupParameters();
-
-        @Mixin
-        StoreOptions store = new StoreOptions();
-
-        @Override
-        public Integer call() throws IOException, InterruptedException {
-            restoreBackup(parameters.locateBackup(), store.parseLocation(), store.tls.loadSecurity());
             return 0;
         }
     }

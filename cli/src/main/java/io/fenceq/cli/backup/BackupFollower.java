@@ -95,6 +95,9 @@ final class BackupFollower {
         List<Long> numbers = directory.listNumbers();
         if (numbers.isEmpty()) startBase();
         else loadState(numbers.get(0), numbers.get(numbers.size() - 1));
+        // On a full disk, no cut could be written first.
+        if (lastCutMillis > 0)
+            deleteUnneededSegments(Instant.ofEpochMilli(lastCutMillis).minus(limits.retention()));
         retainCommits();
         publishStatus();
     }

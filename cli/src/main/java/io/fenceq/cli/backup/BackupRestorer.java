@@ -4,14 +4,10 @@ import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.DataLossMarker;
-import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
-import io.fenceq.store.ReadOperation;
-import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreExporter;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.WriteResult;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,34 +18,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/**
- * Writes a backup into an empty {@link Store} of any kind, as the owner of all its shards. No broker has that owner's ID,
- * so each takes its shards over as after a crash. Until the end, each shard has a marker that stops brokers.
- */
+/** Writes a backup into an empty {@link Store} of any kind. Until the end, each shard has a marker that stops brokers. */
 public final class BackupRestorer implements BackupReader.Visitor {
-    private static final String OWNER_NAME = "restore";
-
     public interface StoreConnector {
         /** {@code shardCount} applies if connecting creates the cluster, or finds a database with one unused shard. */
         CompletableFuture<Store> connectStore(EventLoop eventLoop, int shardCount);
     }
 
-    private final BlockingWriter writer;
-    private final long owner = DataLossWriter.createRandomId();
+    private final ShardTenures tenures;
     private final long historyId = DataLossWriter.createRandomId();
-    private final long[] tenureEpochs;
-    private final long[] lastSequences;
     private final long[] shardTimesMillis;
     private final Map<Integer, Mutations.Builder> rowsByShard = new HashMap<>();
     private int pendingBytes;
     private long epoch;
     private boolean hasCatalogRow;
 
-    private BackupRestorer(BlockingWriter writer) {
-        this.writer = writer;
-        tenureEpochs = new long[writer.getLayout().getShardCount()];
-        lastSequences = new long[tenureEpochs.length];
-        shardTimesMillis = new long[tenureEpochs.length];
+    private BackupRestorer(ShardTenures tenures) {
+        this.tenures = tenures;
+        shardTimesMillis = new long[tenures.getShardCount()];
     }
 
     /**
@@ -60,9 +46,9 @@ public final class BackupRestorer implements BackupReader.Visitor {
             throws IOException, InterruptedException {
         int shardCount = selectShardCount(backup);
         try (var writer = new BlockingWriter(eventLoop -> connector.connectStore(eventLoop, shardCount))) {
-            var restorer = new BackupRestorer(writer);
-            restorer.markShards();
-            return restorer.restoreRows(backup);
+            var tenures = new ShardTenures(writer);
+            tenures.markEmptyStore();
+            return new BackupRestorer(tenures).restoreRows(backup);
         }
     }
 
@@ -75,70 +61,22 @@ public final class BackupRestorer implements BackupReader.Visitor {
         }
     }
 
-    private void markShards() throws IOException, InterruptedException {
-        List<LeaseRecord> leases = readLeasesOfEmptyStore();
-        List<WriteOperation> acquisitions = new ArrayList<>();
-        List<WriteOperation> markers = new ArrayList<>();
-        for (int shard = 0; shard < leases.size(); shard++) {
-            acquisitions.add(new WriteOperation.AcquireLease(
-                    shard, owner, leases.get(shard).epoch(), OWNER_NAME, 0));
-            tenureEpochs[shard] = leases.get(shard).epoch() + 1;
-            // The store ignores this commit in a shard that already has the marker.
-            markers.add(createCommit(shard, RestoredRows.createStartMarker()));
-        }
-        List<WriteResult> results = applyOperations(acquisitions);
-        for (int shard = 0; shard < leases.size(); shard++) {
-            long lastSequence =
-                    ((WriteResult.Acquired) results.get(shard)).lease().lastSequence();
-            if (lastSequence != leases.get(shard).lastSequence()) throw createConflictError(results.get(shard));
-        }
-        applyOperations(markers);
-    }
-
-    /** Throws, and changes nothing, unless each shard is unused or holds only the marker of an earlier restore. */
-    private List<LeaseRecord> readLeasesOfEmptyStore() throws IOException, InterruptedException {
-        List<WriteOperation> probes = IntStream.range(0, lastSequences.length)
-                .mapToObj(WriteOperation::createLeaseProbe)
-                .toList();
-        List<LeaseRecord> leases = writer.writeOperations(probes).stream()
-                .map(result -> ((WriteResult.Fenced) result).lease())
-                .toList();
-        List<ReadOperation> markerReads = new ArrayList<>();
-        for (int shard = 0; shard < leases.size(); shard++) {
-            LeaseRecord lease = leases.get(shard);
-            if (lease.lastSequence() == 1) {
-                markerReads.add(
-                        new ReadOperation.Get(shard, lease.tenureEpoch(), 1, List.of(RestoredRows.createMarkerKey())));
-            } else if (lease.lastSequence() > 1
-                    || (lease.tenureEpoch() > 0 && !lease.ownerName().equals(OWNER_NAME))) {
-                throw createNotEmptyError();
-            }
-        }
-        for (ReadResult result : writer.readOperations(markerReads)) {
-            if (!(result instanceof ReadResult.Values row
-                    && RestoredRows.isStartMarker(row.values().get(0)))) throw createNotEmptyError();
-        }
-        return leases;
-    }
-
     private String restoreRows(Backup backup) throws IOException, InterruptedException {
         Backup.Description description = backup.verifyContent();
         if (description.createdAt().toEpochMilli() > System.currentTimeMillis()) {
             throw new IOException("the backup is of " + description.createdAt()
                     + ", which is in the future; correct this machine's clock");
         }
-        if (description.shardCount() != lastSequences.length) {
+        if (description.shardCount() != tenures.getShardCount()) {
             throw new IOException("the backup has " + description.shardCount() + " shards, but the store has "
-                    + lastSequences.length + "; restore into a new store");
+                    + tenures.getShardCount() + "; restore into a new store");
         }
         epoch = DataLossWriter.deriveEpochAbove(description.maxEpoch());
         backup.readRows(this);
         commitRows();
-        // A starting broker reads only the marker of shard 0.
-        applyOperations(IntStream.range(1, lastSequences.length)
+        tenures.finishShards(IntStream.range(0, tenures.getShardCount())
                 .mapToObj(this::createFinalCommit)
                 .toList());
-        applyOperations(List.of(createFinalCommit(0)));
         return description.text();
     }
 
@@ -176,37 +114,13 @@ public final class BackupRestorer implements BackupReader.Visitor {
 
     private void commitRows() throws IOException, InterruptedException {
         List<WriteOperation> commits = new ArrayList<>();
-        rowsByShard.forEach((shard, rows) -> commits.add(createCommit(shard, rows.build())));
-        applyOperations(commits);
+        rowsByShard.forEach((shard, rows) -> commits.add(tenures.createCommit(shard, 0, rows.build())));
+        tenures.applyOperations(commits);
         rowsByShard.clear();
         pendingBytes = 0;
     }
 
     private WriteOperation createFinalCommit(int shard) {
-        return new WriteOperation.Commit(
-                shard, owner, epoch, ++lastSequences[shard], shardTimesMillis[shard], RestoredRows.createEndMarker());
-    }
-
-    private WriteOperation createCommit(int shard, Mutations mutations) {
-        return new WriteOperation.Commit(shard, owner, tenureEpochs[shard], ++lastSequences[shard], 0, mutations);
-    }
-
-    private List<WriteResult> applyOperations(List<WriteOperation> operations)
-            throws IOException, InterruptedException {
-        List<WriteResult> results = writer.writeOperations(operations);
-        for (WriteResult result : results) {
-            if (!(result instanceof WriteResult.Acquired || result instanceof WriteResult.Committed))
-                throw createConflictError(result);
-        }
-        return results;
-    }
-
-    private static IOException createNotEmptyError() {
-        return new IOException("the store is not empty; restore into a new store that no broker has connected to");
-    }
-
-    private static IOException createConflictError(WriteResult result) {
-        return new IOException("a broker or another restore has used the store (" + result
-                + "); stop it, and restore into a new store");
+        return tenures.createCommit(shard, epoch, shardTimesMillis[shard], RestoredRows.createEndMarker());
     }
 }

@@ -3,6 +3,7 @@ package io.fenceq.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LeaseRecord;
 import java.io.IOException;
@@ -88,7 +89,8 @@ final class ContinuousBackup extends Backup {
         return ranges;
     }
 
-    private SegmentHeader getSelectedCut() throws IOException {
+    @CanIgnoreReturnValue
+    SegmentHeader getSelectedCut() throws IOException {
         if (selectedCut == null) selectedCut = selectCut();
         return selectedCut;
     }

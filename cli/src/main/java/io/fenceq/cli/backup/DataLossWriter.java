@@ -1,5 +1,6 @@
 package io.fenceq.cli.backup;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.takeover.RestoredRows;
@@ -125,7 +126,14 @@ public final class DataLossWriter {
                 shard, createRandomId(), writer.readLease(shard).epoch(), DataLossMarker.OWNER_NAME, 0);
         LeaseRecord lease =
                 writer.writeOperation(acquisition, WriteResult.Acquired.class).lease();
-        long sequence = lease.lastSequence();
+        pauseQueues(writer, shard, lease, lease.lastSequence());
+    }
+
+    /** The caller holds {@code lease}, and has committed {@code lastSequence}. Returns the sequence of the last commit. */
+    @CanIgnoreReturnValue
+    static long pauseQueues(BlockingWriter writer, int shard, LeaseRecord lease, long lastSequence)
+            throws IOException, InterruptedException {
+        long sequence = lastSequence;
         var rows = new Mutations.Builder();
         for (int table : RestoredRows.PAUSED_TABLES) {
             for (byte[] fromKey = RowKeys.forTable(table); fromKey != null; ) {
@@ -152,6 +160,7 @@ public final class DataLossWriter {
                 fromKey = RowKeys.getNextPageKey(page);
             }
         }
+        return sequence;
     }
 
     private static void putPausedRow(Mutations.Builder rows, byte[] key, byte[] value) {

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -36,7 +35,6 @@ final class FollowCommand implements Callable<Integer> {
     private static final long CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(2_000);
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     private static final long WARNING_INTERVAL_NANOS = MILLISECONDS.toNanos(30_000);
-    private static final String LOCK_FILE = ".lock";
 
     @Parameters(paramLabel = "DIRECTORY", description = "A new directory, or one with a backup of this store.")
     Path directory = Path.of("");
@@ -64,15 +62,24 @@ final class FollowCommand implements Callable<Integer> {
         checkArgument(retentionMillis > 0, "--retention must be above 0");
         TransportSecurity security = store.tls.loadSecurity();
         DurableFiles.createDirectories(directory);
-        // Segments appear atomically, so the process can end at any time. The JVM would exit with the signal's status.
-        Thread stopHook = new Thread(() -> Runtime.getRuntime().halt(0), "fenceq-shutdown");
-        Runtime.getRuntime().addShutdownHook(stopHook);
-        try (FileChannel lock =
-                FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel lock = new SegmentDirectory(directory).openLockFile()) {
             if (lock.tryLock() == null) throw new IOException("another `backup follow` is writing to " + directory);
-            return followStore(location, security);
+            return runUntilStopped(() -> followStore(location, security));
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage() + ": " + Failures.describeFailure(requireNonNull(e.getCause())), e);
+        }
+    }
+
+    interface EndlessLoop {
+        int runLoop() throws IOException, InterruptedException;
+    }
+
+    /** {@code loop} must tolerate a crash at any time. A signal ends the process with status 0, and not with the signal's. */
+    static int runUntilStopped(EndlessLoop loop) throws IOException, InterruptedException {
+        Thread stopHook = new Thread(() -> Runtime.getRuntime().halt(0), "fenceq-shutdown");
+        Runtime.getRuntime().addShutdownHook(stopHook);
+        try {
+            return loop.runLoop();
         } finally {
             Runtime.getRuntime().removeShutdownHook(stopHook);
         }
@@ -133,7 +140,7 @@ final class FollowCommand implements Callable<Integer> {
         return System.nanoTime() - deadlineNanos >= 0;
     }
 
-    private static void printEvent(String message) {
+    static void printEvent(String message) {
         System.out.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message);
     }
 }

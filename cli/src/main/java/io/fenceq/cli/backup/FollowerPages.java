@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Answers the scrapes of a {@link BackupFollower}. */
+/** Answers the scrapes of a {@link BackupFollower} or a {@link StandbyFollower}. */
 record FollowerPages(Supplier<BackupFollower.Status> statusSupplier) implements PageServer.Pages {
     @Override
     public CompletableFuture<FullHttpResponse> renderPage(HttpRequest request, Executor executor) {
@@ -20,7 +20,7 @@ record FollowerPages(Supplier<BackupFollower.Status> statusSupplier) implements 
         return CompletableFuture.completedFuture(
                 isScrape
                         ? PageServer.renderSnapshots(createSnapshots(statusSupplier.get()))
-                        : PageServer.createText(HttpResponseStatus.NOT_FOUND, "`backup follow` serves /metrics"));
+                        : PageServer.createText(HttpResponseStatus.NOT_FOUND, "this command serves /metrics"));
     }
 
     private static MetricSnapshots createSnapshots(BackupFollower.Status status) {

@@ -1,6 +1,7 @@
 package io.fenceq.cli.backup;
 
 import com.google.common.hash.Hashing;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ record Segment(SegmentHeader header, FollowerState state, List<ShardMutations> r
 
     /** What is known of a file without reading all of it. {@code checksum} has the first 8 bytes of the stored one. */
     record Summary(SegmentHeader header, long checksum) {}
+
+    /** Returns the lease that each shard has in the source after this segment. */
+    Map<Integer, LeaseRecord> collectLeases() {
+        return state.collectLeases();
+    }
 
     byte[] encode() throws IOException {
         var compressedState = new ByteArrayOutputStream();

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 record SegmentDirectory(Path path) {
     private static final int DIGIT_COUNT = 12;
     private static final Pattern NAME_PATTERN = Pattern.compile("[0-9]{" + DIGIT_COUNT + "}\\.segment");
+    private static final String LOCK_FILE = ".lock";
     private static final String PARTIAL_FILE = ".partial";
 
     /** Returns the numbers of the segments, ascending. */
@@ -30,6 +31,11 @@ record SegmentDirectory(Path path) {
                     .sorted()
                     .toList();
         }
+    }
+
+    /** The process that writes segments holds a lock on this file. */
+    FileChannel openLockFile() throws IOException {
+        return FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     Path getFile(long number) {

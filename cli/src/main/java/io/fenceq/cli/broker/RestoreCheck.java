@@ -1,5 +1,7 @@
 package io.fenceq.cli.broker;
 
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Stops a broker before it joins a store whose restore has not finished. If the store gives no answer, the broker starts,
+ * Stops a broker before it joins a store whose restore has not finished, a standby, or a store that a switchover has ended. If the store gives no answer, the broker starts,
  * so that it can report that outage; it checks each shard again when it loads it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks handle both outcomes.
@@ -50,14 +52,14 @@ final class RestoreCheck {
                     probe.lease().lastSequence(),
                     List.of(RestoredRows.createMarkerKey()));
             store.read(group, List.of(read), rows -> {
-                if (rows.get(0) instanceof ReadResult.Values row
-                        && RestoredRows.isStartMarker(row.values().get(0))) {
-                    result.completeExceptionally(
-                            new IOException(
-                                    "the restore into this store did not finish; wait for it, or run `fenceq backup restore` again"));
-                } else {
-                    result.complete(store);
-                }
+                byte[] value = rows.get(0) instanceof ReadResult.Values row
+                        ? row.values().get(0)
+                        : null;
+                String refusal = value == null
+                        ? null
+                        : RestoredRows.findRefusal(RowValues.parseValue(FormatRecord.parser(), value));
+                if (refusal == null) result.complete(store);
+                else result.completeExceptionally(new IOException(refusal));
             });
         });
     }

@@ -124,6 +124,19 @@ final class ContinuousBackupTest {
     }
 
     @Test
+    void restartWithAShorterRetentionFreesSpaceBeforeItWrites() throws Exception {
+        limits = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
+        writeCuts(startFollower(), 100);
+        assertTrue(Files.exists(getSegment(1)));
+
+        limits = new BackupFollower.Limits(Duration.ofSeconds(1), 8_000, 5_000);
+        startFollower();
+        assertFalse(Files.exists(getSegment(1)));
+        Instant until = statesByCutEnd.lastKey().minusSeconds(1);
+        assertEquals(statesByCutEnd.floorEntry(until).getValue(), restoreState(until));
+    }
+
+    @Test
     void refusesATimeOutsideTheBackup() throws Exception {
         assertFails("has no file of a continuous", () -> restoreState(null));
         BackupFollower follower = startFollower();
@@ -188,7 +201,7 @@ final class ContinuousBackupTest {
                 statesByCutEnd.get(cutEnds.get(1)), restoreState(cutEnds.get(1).plusMillis(1)));
     }
 
-    private static void assertFails(String expectedText, Executable action) {
+    static void assertFails(String expectedText, Executable action) {
         IOException error = assertThrows(IOException.class, action);
         assertTrue(error.toString().contains(expectedText), error::toString);
     }
@@ -251,6 +264,11 @@ final class ContinuousBackupTest {
     }
 
     private void writeToSource(int operationCount) {
+        writeRandomOperations(source, operations, random, operationCount);
+    }
+
+    static void writeRandomOperations(
+            InMemoryShardStream source, RandomOperations operations, Random random, int operationCount) {
         for (int i = 0; i < operationCount; i++) {
             int shard = random.nextInt(SHARD_COUNT);
             WriteOperation operation =

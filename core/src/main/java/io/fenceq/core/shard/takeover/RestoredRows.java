@@ -8,6 +8,7 @@ import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.QueueDescriptor;
+import io.fenceq.core.proto.StandbyRecord;
 import io.fenceq.core.shard.lifecycle.ReplayMonitor;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.Mutations;
@@ -22,6 +23,10 @@ public final class RestoredRows {
     /** The tables whose rows {@link #convertValueInPlace} changes. None of their rows expires. */
     public static final List<Byte> PAUSED_TABLES = List.of(RowKeys.CATALOG, RowKeys.QUEUE_NAME, RowKeys.PARTITION);
 
+    /** The format row of a shard that has had no migration. */
+    public static final FormatRecord NEW_FORMAT =
+            FormatRecord.newBuilder().setVersion(RowKeys.FORMAT_VERSION).build();
+
     private RestoredRows() {}
 
     /** Returns the first commit of each shard. */
@@ -33,10 +38,29 @@ public final class RestoredRows {
         return RowKeys.forTable(RowKeys.FORMAT);
     }
 
-    /** {@code value} is that of {@link #createMarkerKey}, or null if the row is absent. */
-    public static boolean isStartMarker(byte @Nullable [] value) {
-        return value != null
-                && RowValues.parseValue(FormatRecord.parser(), value).getVersion() == UNFINISHED_FORMAT_VERSION;
+    public static boolean isUnfinished(FormatRecord format) {
+        return format.getVersion() == UNFINISHED_FORMAT_VERSION;
+    }
+
+    public static FormatRecord createStandbyFormat(StandbyRecord record) {
+        return FormatRecord.newBuilder()
+                .setVersion(UNFINISHED_FORMAT_VERSION)
+                .setStandby(record)
+                .build();
+    }
+
+    public static void putFormat(Mutations.Builder mutations, FormatRecord format) {
+        mutations.put(createMarkerKey(), format.toByteArray(), Mutations.NEVER_EXPIRES);
+    }
+
+    /** Returns why no broker may serve a shard with {@code format}, or null. */
+    public static @Nullable String findRefusal(FormatRecord format) {
+        if (format.getIsSealed())
+            return "`fenceq backup switchover` has ended this store; start the brokers on its promoted standby";
+        if (format.hasStandby()) return "this store is a standby; run `fenceq backup promote` first";
+        return isUnfinished(format)
+                ? "the restore into this store did not finish; wait for it, or run `fenceq backup restore` again"
+                : null;
     }
 
     /** Returns the last commit of each shard, which follows the rows of all shards. */
@@ -91,8 +115,7 @@ public final class RestoredRows {
 
     private static Mutations createFormatRow(int version) {
         Mutations.Builder mutations = new Mutations.Builder();
-        byte[] format = FormatRecord.newBuilder().setVersion(version).build().toByteArray();
-        mutations.put(createMarkerKey(), format, Mutations.NEVER_EXPIRES);
+        putFormat(mutations, FormatRecord.newBuilder().setVersion(version).build());
         return mutations.build();
     }
 }

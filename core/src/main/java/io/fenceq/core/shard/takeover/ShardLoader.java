@@ -148,6 +148,7 @@ public final class ShardLoader {
                     version != RestoredRows.UNFINISHED_FORMAT_VERSION,
                     "the restore of shard %s did not finish; restore the backup again, into a new store",
                     shard.getId());
+            checkState(!format.getIsSealed(), "%s", RestoredRows.findRefusal(format));
             checkState(
                     version >= RowKeys.MIN_FORMAT_VERSION && version <= RowKeys.FORMAT_VERSION,
                     "shard %s has row format version %s, but this release reads only versions %s to %s",

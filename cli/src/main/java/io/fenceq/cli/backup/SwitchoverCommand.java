@@ -1,0 +1,96 @@
+package io.fenceq.cli.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.cli.connection.StoreLocation;
+import io.fenceq.store.raft.client.RaftShardStream;
+import io.fenceq.store.stream.ShardStream;
+import io.fenceq.transport.TransportSecurity;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "switchover",
+        description = "End a cluster permanently, and give its continuous backup a final cut that loses nothing.")
+final class SwitchoverCommand implements Callable<Integer> {
+    private static final Duration CUT_TIMEOUT = Duration.ofSeconds(60);
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    /** This command deletes no file. */
+    private static final Duration RETENTION = Duration.ofDays(36_500);
+
+    @Parameters(paramLabel = "DIRECTORY", description = "The directory that `backup follow` writes, and not a copy.")
+    Path path = Path.of("");
+
+    @Mixin
+    BackupCommand.StoreOptions store = new BackupCommand.StoreOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        StoreLocation location = store.parseLocation();
+        checkArgument(location.database() == null, "`backup switchover` needs store nodes");
+        TransportSecurity security = store.tls.loadSecurity();
+        Segment first = readLastCut();
+        try (ShardStream stream = RaftShardStream.connect(security, location.nodeAddresses(), "backup");
+                var writer = new BlockingWriter(eventLoop -> location.connectForRestore(eventLoop, security, 1))) {
+            if (first.state().clusterId != stream.getLayout().clusterId())
+                throw new IOException(path + " has the backup of another store; nothing was changed");
+            Segment current = waitForCut(
+                    stream, cut -> cut.header().number() > first.header().number(), "nothing was changed");
+            if (current.state().lastGapMillis != first.state().lastGapMillis)
+                throw new IOException("the backup has a new gap, which no standby can pass; nothing was changed");
+            var seal = new SourceSeal(writer);
+            seal.sealShards();
+            System.out.println("The store is sealed, and its brokers stop.");
+            SegmentHeader last = waitForCut(
+                            stream, cut -> seal.isIncludedIn(cut.collectLeases()), "repeat this command")
+                    .header();
+            System.out.println("The final cut is as of "
+                    + requireNonNull(last.cut()).start() + ". Once the standby's directory has "
+                    + new SegmentDirectory(path).getFile(last.number()).getFileName()
+                    + ", run `fenceq backup promote` there.");
+        }
+        return 0;
+    }
+
+    /** Writes the cuts itself while no {@code backup follow} is running. */
+    private Segment waitForCut(ShardStream stream, Predicate<Segment> isExpected, String advice)
+            throws IOException, InterruptedException {
+        var directory = new SegmentDirectory(path);
+        Instant deadline = Instant.now().plus(CUT_TIMEOUT);
+        try (FileChannel lockFile = directory.openLockFile()) {
+            BackupFollower follower = null;
+            while (Instant.now().isBefore(deadline)) {
+                if (follower == null && lockFile.tryLock() != null) {
+                    follower = new BackupFollower(
+                            stream,
+                            directory,
+                            BackupFollower.Limits.createDefaults(RETENTION),
+                            InstantSource.system(),
+                            System.out::println);
+                }
+                if (follower != null && (follower.readCommits() || (!follower.writeCut() && follower.copyRows())))
+                    continue;
+                Segment cut = readLastCut();
+                if (isExpected.test(cut)) return cut;
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+            }
+        }
+        throw new IOException(path + " has got no current cut within " + CUT_TIMEOUT.toSeconds() + " s; " + advice);
+    }
+
+    private Segment readLastCut() throws IOException {
+        return Segment.readFile(new SegmentDirectory(path)
+                .getFile(new ContinuousBackup(path, null).getSelectedCut().number()));
+    }
+}

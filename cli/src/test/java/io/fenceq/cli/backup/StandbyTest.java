@@ -1,0 +1,318 @@
+package io.fenceq.cli.backup;
+
+import static io.fenceq.cli.backup.ContinuousBackupTest.assertFails;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.fenceq.core.shard.takeover.RestoredRows;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.memory.InMemoryCluster;
+import io.fenceq.store.testing.InMemoryShardStream;
+import io.fenceq.store.testing.RandomOperations;
+import io.fenceq.store.testing.ShardModel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A source, its continuous backup and a standby, on stores in memory. */
+final class StandbyTest {
+    private static final int SHARD_COUNT = 3;
+    private static final LeaseRecord CRASH = new LeaseRecord(0, 0, 0, "crash", 0, 0, 0);
+    private static final BackupFollower.Limits LIMITS = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
+
+    private final List<ShardModel> targetShards =
+            IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new ShardModel()).toList();
+    private final Map<Instant, List<ShardModel>> sourceShardsByCutTime = new HashMap<>();
+    private final List<String> reports = new ArrayList<>();
+    private InMemoryShardStream source = new InMemoryShardStream(1, SHARD_COUNT, 2);
+    private RandomOperations operations = new RandomOperations(1, 1);
+    private Random random = new Random(1);
+    private Instant now = Instant.parse("2020-01-01T00:00:00Z");
+    private int crashPercentage;
+    private long targetMutationCount;
+    private BlockingWriter writer;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void connectTarget() throws Exception {
+        writer = new BlockingWriter(eventLoop -> CompletableFuture.completedFuture(createTarget(eventLoop)));
+    }
+
+    @AfterEach
+    void closeTarget() {
+        writer.close();
+    }
+
+    /** A crash applies only some operations of its request. Odd seeds end with a switchover. */
+    @ParameterizedTest
+    @MethodSource("io.fenceq.cli.backup.ContinuousBackupTest#listSeeds")
+    void reachesEachCutAndAppliesEachMutationOnceInSpiteOfCrashes(long seed) throws Exception {
+        source = new InMemoryShardStream(seed, SHARD_COUNT, 2);
+        operations = new RandomOperations(seed, 1);
+        random = new Random(seed);
+        writeCuts(1 + random.nextInt(10));
+        crashPercentage = 15;
+        long baseNumber = new ContinuousBackup(directory, null).getSelectedCut().baseNumber();
+        repeatAfterCrashes(this::startStandby);
+        for (int round = 0; round < 15; round++) {
+            writeCuts(random.nextInt(4));
+            repeatAfterCrashes(() -> {
+                StandbyFollower standby = startStandby();
+                while (standby.applyNextCut())
+                    assertTargetEquals(Instant.ofEpochMilli(standby.getStatus().lastCutMillis()));
+                return true;
+            });
+        }
+        boolean isSwitchover = seed % 2 == 1;
+        writeCuts(2);
+        if (isSwitchover) writeFinalCut();
+
+        Promotion.Result result = repeatAfterCrashes(() -> {
+            try {
+                return promoteStandby(null, !isSwitchover);
+            } catch (IOException e) {
+                // The last commit can be applied although its process has crashed.
+                if (e.getMessage().contains("not a standby")) return new Promotion.Result(now, isSwitchover);
+                throw e;
+            }
+        });
+
+        assertEquals(new Promotion.Result(now, isSwitchover), result);
+        assertTargetEquals(now);
+        assertEquals(countMutationsFrom(baseNumber), targetMutationCount);
+        crashPercentage = 0;
+        assertEquals(
+                Collections.nCopies(SHARD_COUNT, Optional.of(RestoredRows.NEW_FORMAT)),
+                new ShardTenures(writer).readFormats());
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            LeaseRecord lease = targetShards.get(shard).getLease();
+            assertTrue(lease.epoch() >= source.getShard(shard).getLease().epoch());
+            assertEquals(source.getShard(shard).getLease().shardTimeMillis(), lease.shardTimeMillis());
+            assertEquals(!isSwitchover, targetShards.get(shard).describeRows().containsKey("00"), "data-loss marker");
+        }
+        assertFails("the store is not empty", this::startStandby);
+    }
+
+    @Test
+    void onlyAConfirmedPromotionStopsTheFollower() throws Exception {
+        writeCuts(1);
+        assertFails("not a standby", () -> promoteStandby(null, true));
+        StandbyFollower standby = startStandby();
+        assertTrue(standby.applyNextCut());
+        assertFails("add --source-stopped", () -> promoteStandby(null, false));
+        Instant earlier = now;
+        writeCuts(1);
+        assertTrue(standby.applyNextCut());
+        assertFails("the standby is beyond", () -> promoteStandby(earlier.plusMillis(1), true));
+
+        assertFalse(promoteStandby(null, true).isLossless());
+        writeCuts(1);
+        assertFails("has used the store", standby::applyNextCut);
+    }
+
+    @Test
+    void waitsForAFileInTransitAndStopsAtAGap() throws Exception {
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        assertTrue(standby.applyNextCut());
+        var segments = new SegmentDirectory(directory);
+        Path file = segments.getFile(segments.listNumbers().size() + 1);
+        writeCuts(2);
+        byte[] content = Files.readAllBytes(file);
+        Files.delete(file);
+        assertWaits(standby, "is missing");
+        Files.write(file, new byte[10]);
+        assertWaits(standby, "is damaged");
+        Files.write(file, content);
+        for (int count = 0; count < 2; count++) assertTrue(standby.applyNextCut());
+        Instant beforeGap = now;
+
+        writeToSource(100);
+        source.forgetReaders();
+        source.truncateLogs(0);
+        writeCuts(1);
+        assertWaits(standby, "has a gap at");
+        assertFails("has a gap at", () -> promoteStandby(null, true));
+        assertEquals(beforeGap, promoteStandby(beforeGap.plusMillis(1), true).cutTime());
+        assertTargetEquals(beforeGap);
+    }
+
+    @Test
+    void refusesAnotherBackup(@TempDir Path sameStoreDirectory, @TempDir Path otherStoreDirectory) throws Exception {
+        writeCuts(1);
+        assertTrue(startStandby().applyNextCut());
+        directory = sameStoreDirectory;
+        writeCuts(10);
+        assertFails("does not continue the standby", () -> promoteStandby(null, true));
+        directory = otherStoreDirectory;
+        source = new InMemoryShardStream(2, SHARD_COUNT, 2);
+        writeCuts(1);
+        assertFails("another store", this::startStandby);
+    }
+
+    private StandbyFollower startStandby() throws IOException, InterruptedException {
+        return new StandbyFollower(
+                Standby.startFollowing(new ShardTenures(writer), new ContinuousBackup(directory, null)), reports::add);
+    }
+
+    private Promotion.Result promoteStandby(Instant until, boolean isSourceStopped)
+            throws IOException, InterruptedException {
+        return new Promotion(writer, new SegmentDirectory(directory)).promoteStandby(until, isSourceStopped);
+    }
+
+    @CanIgnoreReturnValue
+    private static <T> T repeatAfterCrashes(Callable<T> process) throws Exception {
+        while (true) {
+            try {
+                return process.call();
+            } catch (IOException e) {
+                if (!e.getMessage().contains("crash")) throw e;
+            }
+        }
+    }
+
+    private void assertWaits(StandbyFollower standby, String expectedText) throws Exception {
+        assertFalse(standby.applyNextCut());
+        assertTrue(reports.get(reports.size() - 1).contains(expectedText), reports::toString);
+    }
+
+    private void assertTargetEquals(Instant cutTime) {
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            ShardModel expected = sourceShardsByCutTime.get(cutTime).get(shard);
+            long timeMillis = expected.getLease().shardTimeMillis();
+            assertTrue(targetShards.get(shard).getLease().shardTimeMillis() <= timeMillis);
+            assertEquals(
+                    describeRandomRows(expected, timeMillis), describeRandomRows(targetShards.get(shard), timeMillis));
+        }
+    }
+
+    private static Map<String, String> describeRandomRows(ShardModel shard, long timeMillis) {
+        return Maps.filterKeys(shard.describeRows(timeMillis), key -> key.compareTo("60") >= 0);
+    }
+
+    private long countMutationsFrom(long firstNumber) throws IOException {
+        var segments = new SegmentDirectory(directory);
+        long count = 0;
+        for (long number = firstNumber; Files.exists(segments.getFile(number)); number++) {
+            for (Segment.ShardMutations record :
+                    Segment.readFile(segments.getFile(number)).records())
+                count += countRandomMutations(record.mutations());
+        }
+        return count;
+    }
+
+    private static int countRandomMutations(Mutations mutations) {
+        byte[] encoded = mutations.getEncoded();
+        int count = 0;
+        for (var reader = new Mutations(encoded).createReader(); reader.readNext(); )
+            count += (encoded[reader.getKeyOffset()] & 0x60) == 0x60 ? 1 : 0;
+        return count;
+    }
+
+    /** Each call has a new follower, as after a crash. */
+    private void writeCuts(int cutCount) throws Exception {
+        BackupFollower follower = startFollower();
+        for (int count = 0; count < cutCount; ) {
+            now = now.plusMillis(100);
+            writeToSource(random.nextInt(20));
+            if (!follower.copyRows() && tryWriteCut(follower)) count++;
+        }
+    }
+
+    private void writeFinalCut() throws Exception {
+        var seal = new Mutations.Builder();
+        RestoredRows.putFormat(
+                seal, RestoredRows.NEW_FORMAT.toBuilder().setIsSealed(true).build());
+        Mutations mutations = seal.build();
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            LeaseRecord lease = source.getShard(shard).getLease();
+            source.write(new WriteOperation.AcquireLease(shard, 7, lease.epoch(), "seal", 0));
+            source.write(
+                    new WriteOperation.Commit(shard, 7, lease.epoch() + 1, lease.lastSequence() + 1, 0, mutations));
+            BackupFollower follower = startFollower();
+            do now = now.plusMillis(100);
+            while (!tryWriteCut(follower));
+            if (shard == 0)
+                assertFails("add --source-stopped", () -> repeatAfterCrashes(() -> promoteStandby(null, false)));
+        }
+    }
+
+    private BackupFollower startFollower() throws IOException {
+        return new BackupFollower(source, new SegmentDirectory(directory), LIMITS, () -> now, report -> {});
+    }
+
+    private boolean tryWriteCut(BackupFollower follower) throws Exception {
+        sourceShardsByCutTime.put(
+                now,
+                IntStream.range(0, SHARD_COUNT)
+                        .mapToObj(shard -> source.getShard(shard).copyShard())
+                        .toList());
+        return follower.writeCut();
+    }
+
+    private void writeToSource(int operationCount) {
+        ContinuousBackupTest.writeRandomOperations(source, operations, random, operationCount);
+    }
+
+    /** Returns a store that also applies its writes to {@link #targetShards}. */
+    @SuppressWarnings("unchecked") // The arguments are those of Store.write.
+    private Store createTarget(Executor eventLoop) {
+        Store store = new InMemoryCluster(SHARD_COUNT).connect(eventLoop);
+        return Reflection.newProxy(Store.class, (proxy, method, arguments) -> {
+            if (!method.getName().equals("write")) return method.invoke(store, arguments);
+            var request = (List<WriteOperation>) arguments[1];
+            var callback = (Consumer<List<WriteResult>>) arguments[2];
+            boolean isProbe = request.get(0)
+                    .equals(WriteOperation.createLeaseProbe(request.get(0).shard()));
+            boolean isCrash = !isProbe && random.nextInt(100) < crashPercentage;
+            List<WriteOperation> applied = request.stream()
+                    .filter(operation -> !isCrash || random.nextBoolean())
+                    .toList();
+            applied.forEach(this::recordWrite);
+            store.write(
+                    (int) arguments[0],
+                    applied,
+                    results -> callback.accept(
+                            isCrash ? Collections.nCopies(request.size(), new WriteResult.Fenced(CRASH)) : results));
+            return null;
+        });
+    }
+
+    private void recordWrite(WriteOperation operation) {
+        ShardModel shard = targetShards.get(operation.shard());
+        if (LeaseRules.decideWrite(shard.getLease(), operation).appliesMutations())
+            targetMutationCount += countRandomMutations(((WriteOperation.Commit) operation).mutations());
+        shard.applyOperation(operation);
+    }
+}

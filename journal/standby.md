@@ -1,0 +1,38 @@
+# The standby
+
+## Problem
+
+A restore writes all rows after the disaster, which takes hours for a week of task keys. A planned move between two sites should also lose nothing and need no replay.
+The options were compared by reasoning.
+
+## The rows
+
+A restore pauses each queue as it writes the row. A standby cannot, because it learns only at its promotion whether anything was lost. It keeps the source's rows unchanged, and a promotion after a loss
+converts the three tables in place, as `store recover` does on PostgreSQL. The one exception is the format row, which must stay the marker that stops brokers. The source's is kept inside it.
+
+## Continuing after a crash
+
+| Option | Why not |
+|---|---|
+| Apply the last segment again | Mutations are blind, so the end state is right. But on the way an archived row can get an earlier expiry, which the store's contract forbids |
+| A position in a file beside the process | It is not atomic with the commits, and a promotion on another machine would lack it |
+| **Each commit has its shard's position, in the format row** | Chosen |
+
+Between two cuts the shards are of different instants. The standby therefore reads and checks all files through a cut before it applies the first, and a promotion needs the directory.
+
+A promotion fixes its cut in shard 0 before it changes a row, so that a supervisor's restart of the follower is refused. It checks its conditions once before it fences that follower, so a refused command changes nothing.
+
+## The switchover
+
+| Option | Why not |
+|---|---|
+| The operator stops the brokers, and waits for a cut | Nothing proves that none is left, and one that restarts would serve the old store |
+| A lease that the store never changes again, as for a moved shard | Brokers would wait for the shard's next location, and the follower takes such a lease for a move |
+| A file that names the final cut | A new format, and it could be copied into another backup |
+| **A flag in each shard's format row** | Chosen. Every owner reads that row first. It reaches the standby like any commit, so the rows themselves prove that a cut is final |
+
+The seals need not be simultaneous: once all are in a cut, so is everything that the source has confirmed.
+
+## Not done
+
+A standby cannot pass a gap, because a new base does not say which rows were deleted meanwhile. It also applies every later base, since a segment does not tell pages from commits.

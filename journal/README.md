@@ -64,6 +64,8 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [The path of a commit](commit-path.md) | The latency around the fsync |
 | [Flushes, compactions and the log's fsync](background-io.md) | Disk contention with the log |
 | [Row storage in the built-in store](row-storage.md) | Rows in RocksDB |
+| [Young rows](young-rows.md) | Cancelling short-lived rows in the store, compared with journal rows |
+| [The log's encoding and entry interval](log-encoding.md) | Differences between mutations instead of LZ4, and fewer entries under load |
 | [The store's CPU and bytes per task](store-cost.md) | Cache misses, compression of the log, and a design for the archive |
 | [A week of task keys](retention.md) | The rows of finished tasks |
 | [Transport and the store's request path](transport.md) | Connections between nodes |

@@ -41,6 +41,9 @@ public interface ReplicatedStateMachine<R> extends CheckpointSource {
         return true;
     }
 
+    /** Passes the records of a proposed {@code command}, in ascending order and without overlaps. Any thread may call it. */
+    default void findRecords(ByteBuffer command, RecordVisitor visitor) {}
+
     /** Applies one command of the current entry. The bytes of {@code command} are on the heap and never change. */
     R applyCommand(ByteBuffer command);
 

@@ -1,13 +1,16 @@
 package io.fenceq.store.raft.state;
 
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.MutationReader;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.raft.consensus.RecordVisitor;
 import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
 import io.fenceq.store.raft.consensus.StatePosition;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -115,6 +118,21 @@ public final class GroupStateMachine implements ReplicatedStateMachine<List<Writ
     public boolean canApplyWithoutWaiting() {
         GroupState open = state;
         return open != null && open.canApplyWithoutWaiting();
+    }
+
+    /** A record is a mutation, and its type is the mutation's kind and first key byte. */
+    @Override
+    public void findRecords(ByteBuffer command, RecordVisitor visitor) {
+        ByteBuf request = Unpooled.wrappedBuffer(command);
+        byte[] bytes = request.array();
+        for (WriteOperation operation : WriteCodec.decodeRequest(request)) {
+            if (!(operation instanceof WriteOperation.Commit commit)) continue;
+            MutationReader reader = commit.mutations().createReader();
+            for (int offset = reader.getPosition(); reader.readNext(); offset = reader.getPosition()) {
+                int type = bytes[offset] << Byte.SIZE | Byte.toUnsignedInt(bytes[reader.getKeyOffset()]);
+                visitor.visitRecord(offset, reader.getPosition() - offset, type);
+            }
+        }
     }
 
     @Override

@@ -1,15 +1,13 @@
 package io.fenceq.store.raft.consensus.commit;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import io.airlift.compress.lz4.Lz4Compressor;
-import io.airlift.compress.lz4.Lz4Decompressor;
+import io.fenceq.store.raft.consensus.RecordVisitor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 
 /**
  * Converts a {@link ProposalBatcher#COMMANDS_ENTRY} to and from a {@link ProposalBatcher#COMPRESSED_ENTRY}, which is the type
- * byte, the length of the original (4 bytes), and the original as an LZ4 block. See journal/store-cost.md.
+ * byte, the length of the original (4 bytes), and the original in the {@link DeltaFormat}. See journal/log-encoding.md.
  */
 final class EntryCompressor {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -17,26 +15,30 @@ final class EntryCompressor {
     /** An entry that shrinks by less than one in this many bytes is not worth its decompression. */
     private static final int MIN_SAVING_DIVISOR = 8;
 
-    private final Lz4Compressor compressor = new Lz4Compressor();
-    private byte[] output = {};
+    private final DeltaEncoder encoder = new DeltaEncoder();
+    private final BiConsumer<ByteBuffer, RecordVisitor> recordFinder;
+
+    /** {@code recordFinder} passes the records of a command to a visitor. */
+    EntryCompressor(BiConsumer<ByteBuffer, RecordVisitor> recordFinder) {
+        this.recordFinder = recordFinder;
+    }
 
     /** Returns the compressed form of {@code entry}, or {@code entry} if that saves too little. */
     byte[] compressEntry(byte[] entry) {
-        int maxLength = compressor.maxCompressedLength(entry.length);
-        if (output.length < HEADER_BYTES + maxLength) output = new byte[HEADER_BYTES + maxLength];
-        int length = HEADER_BYTES + compressor.compress(entry, 0, entry.length, output, HEADER_BYTES, maxLength);
+        encoder.startInput(entry, HEADER_BYTES);
+        for (ByteBuffer command : ProposalBatcher.listCommands(ByteBuffer.wrap(entry)))
+            recordFinder.accept(command, encoder);
+        int length = encoder.finishInput();
         if (length > entry.length - entry.length / MIN_SAVING_DIVISOR) return entry;
-        ByteBuffer.wrap(output).put(ProposalBatcher.COMPRESSED_ENTRY).putInt(entry.length);
-        return Arrays.copyOf(output, length);
+        ByteBuffer.wrap(encoder.getOutput()).put(ProposalBatcher.COMPRESSED_ENTRY).putInt(entry.length);
+        return Arrays.copyOf(encoder.getOutput(), length);
     }
 
     /** Returns the original of {@code entry}, or {@code entry} if it is not compressed. Its position is unchanged. */
     static ByteBuffer decompressEntry(ByteBuffer entry) {
         if (entry.get(entry.position()) != ProposalBatcher.COMPRESSED_ENTRY) return entry;
-        ByteBuffer original = ByteBuffer.allocate(entry.getInt(entry.position() + 1));
-        new Lz4Decompressor()
-                .decompress(entry.slice(entry.position() + HEADER_BYTES, entry.remaining() - HEADER_BYTES), original);
-        checkState(!original.hasRemaining(), "a compressed entry lacks %s bytes", original.remaining());
-        return original.flip();
+        int offset = entry.arrayOffset() + entry.position();
+        return DeltaDecoder.decodeBytes(
+                entry.array(), offset + HEADER_BYTES, offset + entry.remaining(), entry.getInt(entry.position() + 1));
     }
 }

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import io.fenceq.store.raft.consensus.ProposalCallback;
 import io.fenceq.store.raft.consensus.ProposalFailure;
+import io.fenceq.store.raft.consensus.ReplicatedStateMachine;
 import io.fenceq.store.raft.consensus.election.Leadership;
 import io.fenceq.store.raft.consensus.node.GroupContext;
 import java.nio.ByteBuffer;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 public final class ProposalBatcher<R> {
     public static final byte COMMANDS_ENTRY = 1;
     public static final byte CHECKSUM_ENTRY = 2;
-    public static final byte COMPRESSED_ENTRY = 3;
+    public static final byte COMPRESSED_ENTRY = 4;
 
     // Enough that a round trip between zones does not wait for the window.
     private static final int MAX_ENTRIES_IN_FLIGHT = 64;
@@ -50,7 +51,7 @@ public final class ProposalBatcher<R> {
     private final Consumer<Task> appender;
     private final Queue<Proposal<R>> waitingProposals = new ArrayDeque<>();
     private final EntryInterval interval;
-    private final EntryCompressor compressor = new EntryCompressor();
+    private final EntryCompressor compressor;
     private boolean isAppendQueued;
     private boolean isTimerRunning;
     private long waitingBytes;
@@ -58,10 +59,11 @@ public final class ProposalBatcher<R> {
     private volatile long bytesInFlight;
     private long nextEntryNanos = System.nanoTime();
 
-    public ProposalBatcher(GroupContext context, Leadership leadership, Consumer<Task> appender) {
+    public ProposalBatcher(GroupContext context, Leadership leadership, ReplicatedStateMachine<R> stateMachine, Consumer<Task> appender) {
         this.context = context;
         this.leadership = leadership;
         this.appender = appender;
+        compressor = new EntryCompressor(stateMachine::findRecords);
         interval = new EntryInterval(context.options().groupCount(), System.nanoTime());
     }
 

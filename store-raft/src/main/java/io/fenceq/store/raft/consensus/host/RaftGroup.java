@@ -120,7 +120,7 @@ final class RaftGroup<R> implements ReplicatedLog<R> {
         this.context = context;
         this.stateMachine = stateMachine;
         this.leadership = new Leadership(context);
-        this.batcher = new ProposalBatcher<>(context, leadership, this::appendEntry);
+        this.batcher = new ProposalBatcher<>(context, leadership, stateMachine, this::appendEntry);
 
         this.files = new ReplicaFiles(context, stateMachine);
         this.network = new PeerNetwork(context, files::getDurableProgress, this::handleRequest, new PeerLiveness());

@@ -7,7 +7,7 @@ import io.fenceq.store.raft.consensus.disk.Disk;
  *
  * @param segmentBytes the size of a preallocated log segment
  * @param snapshotIntervalBytes the log bytes between two truncations; the log keeps one to two such intervals
- * @param compressesAlways compresses log entries at any throughput, which costs latency; see journal/store-cost.md
+ * @param compressesAlways compresses log entries at any throughput, which costs latency; see journal/log-encoding.md
  */
 public record Tuning(Disk disk, int segmentBytes, long snapshotIntervalBytes, boolean compressesAlways) {
     private static final int SEGMENT_BYTES = 32 << 20;

@@ -121,7 +121,8 @@ final class DeltaEncoder implements RecordVisitor {
 
             token = outOffset;
             int length = measureLiteral(in, offset, distance, endOffset);
-            int digestDistance = length < DIGEST_BYTES - 1 || endOffset - offset < DIGEST_BYTES ? 0 : findDigest(offset);
+            int digestDistance =
+                    length < DIGEST_BYTES - 1 || endOffset - offset < DIGEST_BYTES ? 0 : findDigest(offset);
             if (digestDistance != 0) {
                 length = DIGEST_BYTES;
                 out[token] = (byte) (DIGEST_COPY << OPERATION_SHIFT);

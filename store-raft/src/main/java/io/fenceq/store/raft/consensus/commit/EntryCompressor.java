@@ -30,7 +30,9 @@ final class EntryCompressor {
             recordFinder.accept(command, encoder);
         int length = encoder.finishInput();
         if (length > entry.length - entry.length / MIN_SAVING_DIVISOR) return entry;
-        ByteBuffer.wrap(encoder.getOutput()).put(ProposalBatcher.COMPRESSED_ENTRY).putInt(entry.length);
+        ByteBuffer.wrap(encoder.getOutput())
+                .put(ProposalBatcher.COMPRESSED_ENTRY)
+                .putInt(entry.length);
         return Arrays.copyOf(encoder.getOutput(), length);
     }
 

@@ -59,7 +59,11 @@ public final class ProposalBatcher<R> {
     private volatile long bytesInFlight;
     private long nextEntryNanos = System.nanoTime();
 
-    public ProposalBatcher(GroupContext context, Leadership leadership, ReplicatedStateMachine<R> stateMachine, Consumer<Task> appender) {
+    public ProposalBatcher(
+            GroupContext context,
+            Leadership leadership,
+            ReplicatedStateMachine<R> stateMachine,
+            Consumer<Task> appender) {
         this.context = context;
         this.leadership = leadership;
         this.appender = appender;

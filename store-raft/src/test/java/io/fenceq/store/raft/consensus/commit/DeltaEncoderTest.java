@@ -44,7 +44,8 @@ final class DeltaEncoderTest {
         List<TypedRecord> records = new ArrayList<>();
         for (int i = 0; i < pairCount; i++) {
             byte[] digest = createRandomBytes(DeltaFormat.DIGEST_BYTES);
-            records.add(new TypedRecord(0, ByteBuffer.wrap(firstLayout.clone()).put(3, digest).putLong(30, i)));
+            records.add(new TypedRecord(
+                    0, ByteBuffer.wrap(firstLayout.clone()).put(3, digest).putLong(30, i)));
             records.add(new TypedRecord(1, ByteBuffer.wrap(secondLayout.clone()).put(9, digest)));
         }
         int length = encodeAndCheck(records);
@@ -79,7 +80,8 @@ final class DeltaEncoderTest {
     /** Returns the length of the encoding, after checking that it decodes to the records. */
     private int encodeAndCheck(List<TypedRecord> records) {
         var concatenated = new ByteArrayOutputStream();
-        for (TypedRecord record : records) concatenated.writeBytes(record.content().array());
+        for (TypedRecord record : records)
+            concatenated.writeBytes(record.content().array());
         byte[] input = concatenated.toByteArray();
         encoder.startInput(input, 0);
         int offset = 0;

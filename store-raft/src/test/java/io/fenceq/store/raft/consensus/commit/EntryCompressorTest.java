@@ -42,7 +42,8 @@ final class EntryCompressorTest {
 
     @Test
     void readsTheStoredFormatAndRejectsAWrongLength() {
-        ByteBuffer stored = ByteBuffer.wrap(HexFormat.of().parseHex("04" + "00000006" + "220100" + "20012a" + "00".repeat(16)));
+        ByteBuffer stored =
+                ByteBuffer.wrap(HexFormat.of().parseHex("04" + "00000006" + "220100" + "20012a" + "00".repeat(16)));
         assertEquals(
                 ByteBuffer.wrap(new byte[] {42}),
                 ProposalBatcher.listCommands(stored).get(0));

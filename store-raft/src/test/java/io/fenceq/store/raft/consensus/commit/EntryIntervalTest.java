@@ -24,6 +24,14 @@ class EntryIntervalTest {
         assertEquals(EntryInterval.LONG_NANOS, new EntryInterval(16, 0).recordEntry(100, 1));
     }
 
+    @Test
+    void growsWithTheThroughputOfAllGroupsUpToALimit() {
+        assertEquals(2 * EntryInterval.LONG_NANOS, recordEntries(1_000, 256_000));
+        assertEquals(EntryInterval.MAX_NANOS, recordEntries(1_000, 1_000_000));
+        long periodNanos = TimeUnit.SECONDS.toNanos(1);
+        assertEquals(3 * EntryInterval.LONG_NANOS, new EntryInterval(3, 0).recordEntry(128_000_000, periodNanos));
+    }
+
     /** Records one entry per millisecond, and returns the interval after the last. */
     private long recordEntries(int entryCount, int entryBytes) {
         long intervalNanos = 0;

@@ -30,8 +30,11 @@ final class DeltaEncoder implements RecordVisitor {
     private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final long LOW_SEVEN_BITS = 0x7f7f7f7f7f7f7f7fL;
 
-    /** From this length on, a literal is taken for a payload, and only a whole equal word ends it. */
-    private static final int MIN_PAYLOAD_BYTES = 28;
+    /** Gathers the high bits of a word's bytes in its last byte. */
+    private static final long GATHER_MULTIPLIER = 0x0002040810204081L;
+
+    /** The number of bits that {@link #readEqualBits} returns at any index, less one for the end of a pair. */
+    private static final int STEP_BITS = 56;
 
     /** The end of the input is a literal, so that no word is read beyond it. */
     private static final int TAIL_BYTES = 2 * DIGEST_BYTES;
@@ -43,6 +46,10 @@ final class DeltaEncoder implements RecordVisitor {
 
     private byte[] input = {};
     private byte[] output = {};
+
+    /** One bit for each byte of the range that is being encoded, which is set if it equals its base. */
+    private byte[] equalBits = {};
+
     private int inputOffset;
     private int outputOffset;
     private int distance;
@@ -56,6 +63,8 @@ final class DeltaEncoder implements RecordVisitor {
         // A token of 3 bytes that sets the distance, and one of a literal, can precede each byte.
         int maxLength = headerBytes + 2 * input.length + 4 * PADDING_BYTES;
         if (output.length < maxLength) output = new byte[maxLength];
+        int maskLength = input.length / Byte.SIZE + 2 * Long.BYTES;
+        if (equalBits.length < maskLength) equalBits = new byte[maskLength];
         Arrays.fill(recordOffsetsByType, 0);
         Arrays.fill(recordOffsetsByTypeAndLength, 0);
         Arrays.fill(digestOffsets, 0);
@@ -110,17 +119,21 @@ final class DeltaEncoder implements RecordVisitor {
         // Local variables stay in registers.
         byte[] in = input;
         byte[] out = output;
-        int offset = inputOffset;
+        byte[] bits = equalBits;
+        int startOffset = inputOffset;
+        int rangeLength = endOffset - startOffset;
+        compareRange(in, startOffset, rangeLength, distance, bits);
+        int offset = startOffset;
         int outOffset = outputOffset;
         for (int token = tokenOffset; ; ) {
-            int matchLength = measureMatch(in, offset, distance, endOffset);
+            int matchLength = measureMatch(bits, offset - startOffset);
             out[token] |= (byte) Math.min(matchLength, LONG_MATCH);
             if (matchLength >= LONG_MATCH) outOffset = writeVarint(matchLength - LONG_MATCH, out, outOffset);
             offset += matchLength;
             if (offset == endOffset) break;
 
             token = outOffset;
-            int length = measureLiteral(in, offset, distance, endOffset);
+            int length = Math.min(measureLiteral(bits, offset - startOffset), endOffset - offset);
             int digestDistance =
                     length < DIGEST_BYTES - 1 || endOffset - offset < DIGEST_BYTES ? 0 : findDigest(offset);
             if (digestDistance != 0) {
@@ -151,34 +164,36 @@ final class DeltaEncoder implements RecordVisitor {
         return difference == 0 && copyDistance >= DIGEST_BYTES && copyDistance <= MAX_DISTANCE ? copyDistance : 0;
     }
 
-    private static int measureMatch(byte[] in, int offset, int distance, int endOffset) {
-        int next = offset;
-        while (next < endOffset) {
-            long difference = compareWords(in, next, distance);
-            if (difference != 0) {
-                next += Long.numberOfTrailingZeros(difference) >>> 3;
-                break;
-            }
-            next += Long.BYTES;
+    /** Sets {@code bits}, and after them a clear bit and a pair of set ones, which end the last match and literal. */
+    private static void compareRange(byte[] in, int offset, int length, int distance, byte[] bits) {
+        int wordCount = (length + Long.BYTES - 1) / Long.BYTES;
+        for (int i = 0; i < wordCount; i++) {
+            long difference = compareWords(in, offset + Long.BYTES * i, distance);
+            long equalBytes = ~(((difference & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | difference | LOW_SEVEN_BITS);
+            bits[i] = (byte) ((equalBytes * GATHER_MULTIPLIER) >>> 56);
         }
-        return Math.min(next, endOffset) - offset;
+        int endBit = 1 << (length & 7);
+        WORD.set(bits, length >>> 3, (long) ((bits[length >>> 3] & (endBit - 1)) | (0b110 * endBit)));
     }
 
-    /** The byte at {@code offset} differs from its base. Two equal bytes end the literal, because they pay for a token. */
-    private static int measureLiteral(byte[] in, int offset, int distance, int endOffset) {
-        int next = offset + 1;
-        for (; next < endOffset && next - offset < MIN_PAYLOAD_BYTES; next += Long.BYTES - 1) {
-            long difference = compareWords(in, next, distance);
-            long equalBytes = ~(((difference & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | difference | LOW_SEVEN_BITS);
-            long equalPairs = equalBytes & equalBytes >>> Byte.SIZE;
-            if (equalPairs != 0)
-                return Math.min(next + (Long.numberOfTrailingZeros(equalPairs) >>> 3), endOffset) - offset;
+    private static int measureMatch(byte[] bits, int index) {
+        for (int length = 0; ; length += STEP_BITS) {
+            int count = Long.numberOfTrailingZeros(~readEqualBits(bits, index + length));
+            if (count < STEP_BITS) return length + count;
         }
-        // The low half of a word is enough for the header of the next record.
-        while (next < endOffset && (int) compareWords(in, next, distance) != 0) next += Long.BYTES;
-        if (next >= endOffset) return endOffset - offset;
-        while (in[next - 1] == in[next - 1 - distance]) next--;
-        return next - offset;
+    }
+
+    /** Two equal bytes end a literal, because they pay for a token. */
+    private static int measureLiteral(byte[] bits, int index) {
+        for (int length = 0; ; length += STEP_BITS) {
+            long word = readEqualBits(bits, index + length);
+            int count = Long.numberOfTrailingZeros(word & word >>> 1);
+            if (count < STEP_BITS) return length + count;
+        }
+    }
+
+    private static long readEqualBits(byte[] bits, int index) {
+        return (long) WORD.get(bits, index >>> 3) >>> (index & 7);
     }
 
     private static long compareWords(byte[] in, int offset, int distance) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * connected, and otherwise to any broker. Order does not depend on the choice: a key has one unresolved request.
  */
 final class RequestRouter {
+    static final int UNKNOWN_PARTITION = -1;
     static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
     private static final int MAX_CACHED_QUEUES = 200_000;
@@ -53,13 +54,23 @@ final class RequestRouter {
         shardsByQueue.clear();
     }
 
+    /** Returns {@link #UNKNOWN_PARTITION} unless a broker has sent a hint for the task's queue. */
+    int findPartition(EnqueueTaskRequest task) {
+        QueueShards shards = shardsByQueue.get(task.getQueue());
+        return shards == null ? UNKNOWN_PARTITION : getPartition(task, shards);
+    }
+
+    private static int getPartition(EnqueueTaskRequest task, QueueShards shards) {
+        return Partitioning.getPartition(
+                task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey(), shards.getPartitionCount());
+    }
+
     private @Nullable BrokerIdentity findOwner(RequestOrBuilder request) {
         if (owners.getBrokerNumbersCount() == 0 || Enqueues.countTasks(request) == 0) return null;
         EnqueueTaskRequest task = Enqueues.getFirstTask(request);
         QueueShards shards = shardsByQueue.get(task.getQueue());
         if (shards == null) return null;
-        int partition = Partitioning.getPartition(
-                task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey(), shards.getPartitionCount());
+        int partition = getPartition(task, shards);
         int brokerNumber =
                 owners.getBrokerNumbers((shards.getFirstShard() + partition) % owners.getBrokerNumbersCount());
         return brokerNumber == 0 ? null : owners.getBrokers(brokerNumber - 1);

@@ -37,11 +37,13 @@ final class RetryPolicy {
         long nowMillis = environment.getTimeMillis();
         tokens = Math.min(MAX_TOKENS, tokens + (double) (nowMillis - refillTimeMillis) * TOKENS_PER_MILLI);
         refillTimeMillis = nowMillis;
-        long initialMillis = MAX_BACKOFF_MILLIS;
-        if (tokens >= 1) {
-            tokens--;
-            initialMillis = INITIAL_BACKOFF_MILLIS;
-        }
-        return computeBackoffMillis(environment.getRandom(), initialMillis, MAX_BACKOFF_MILLIS, retryCount);
+        if (tokens < 1) return computeBackoffMillis(environment.getRandom(), MAX_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, 0);
+        tokens--;
+        return drawDelayMillis(retryCount);
+    }
+
+    /** Like {@link #reserveRetryDelayMillis}, without the budget. */
+    long drawDelayMillis(int retryCount) {
+        return computeBackoffMillis(environment.getRandom(), INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, retryCount);
     }
 }

@@ -1,28 +1,21 @@
 package io.fenceq.client;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.SortedSetMultimap;
-import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.EnqueueResult;
+import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
-import java.util.Comparator;
 import java.util.List;
-import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats a request until it succeeds, fails with a problem that is not retryable, or reaches its deadline.
  *
- * <p>Under overload, an enqueue gives every second of its turns to the oldest refused one of its queue, and takes over
- * that one's backoff. Old calls thus go first without more tries, and a refusing partition cannot starve the others.
+ * <p>Under overload, enqueues wait in {@link EnqueueWindows}.
  */
 final class RetryingCaller {
     interface Callback {
@@ -34,14 +27,8 @@ final class RetryingCaller {
         void onResult(Response response, boolean mayBeApplied);
     }
 
-    /** Above the factor of the gateways, so a queue is throttled here only while most of its enqueues are refused. */
-    private static final double SENT_PER_ACCEPTED_TASK = 2;
-
     /** No enqueue waits longer at a broker, so a longer timeout is not sent. */
     private static final long MAX_SENT_TIMEOUT_MILLIS = 3_000;
-
-    /** A call yields only to one that is older by more than the longest backoff. */
-    private static final long MIN_YIELD_AGE_MILLIS = 3_000;
 
     /** No restore or recovery is faster, so a younger enqueue needs no {@link CallOrder}. */
     private static final long MIN_SENT_AGE_MILLIS = 100;
@@ -49,17 +36,13 @@ final class RetryingCaller {
     private final ClientEnvironment environment;
     private final RequestRouter router;
     private final RetryPolicy retryPolicy;
-    private final EnqueueThrottle<String> throttle = new EnqueueThrottle<>(SENT_PER_ACCEPTED_TASK);
-    private final SortedSetMultimap<String, RetryingCall> refusedCallsByQueue = MultimapBuilder.hashKeys()
-            .treeSetValues(Comparator.<RetryingCall>comparingLong(call -> call.callDeadlineMillis)
-                    .thenComparingLong(call -> call.callIndex))
-            .build();
-    private long callCount;
+    private final EnqueueWindows windows;
 
     RetryingCaller(ClientEnvironment environment, RequestRouter router) {
         this.environment = environment;
         this.router = router;
         this.retryPolicy = new RetryPolicy(environment);
+        this.windows = new EnqueueWindows(environment);
     }
 
     void call(Request.Builder request, long deadlineMillis, Callback callback) {
@@ -71,30 +54,14 @@ final class RetryingCaller {
         new RetryingCall(request, position, deadlineMillis, callback).send();
     }
 
-    /** A scheduled retry. Another call can take it over. */
-    private final class Backoff implements Runnable {
-        RetryingCall call;
-
-        Backoff(RetryingCall call) {
-            this.call = call;
-        }
-
-        @Override
-        public void run() {
-            if (call.isEnqueue()) refusedCallsByQueue.remove(call.getQueue(), call);
-            call.send();
-        }
-    }
-
-    private final class RetryingCall extends Exchange {
-        private final long callIndex = callCount++;
+    private final class RetryingCall extends Exchange implements EnqueueWindows.Call {
         private final long callDeadlineMillis;
         private final Callback callback;
         private final @Nullable TaskPosition position;
         private int retryCount;
         private boolean mayBeApplied;
-        private boolean hasYielded;
-        private @Nullable Backoff backoff;
+        /** That of the current try, if it was determined. A hint can change it. */
+        private EnqueueWindows.@Nullable Destination destination;
 
         RetryingCall(Request.Builder request, @Nullable TaskPosition position, long deadlineMillis, Callback callback) {
             super(request, deadlineMillis);
@@ -126,44 +93,47 @@ final class RetryingCaller {
         }
 
         void send() {
-            if (yieldToOldestCall()) return;
-            Response refusal = acquirePermits();
-            if (refusal == null) sendPermitted();
-            else environment.execute(() -> handleProblem(refusal.getProblem(), false));
+            destination = null;
+            if (!windows.isActive() || !isEnqueue()) {
+                sendPermitted();
+            } else if (mayBeApplied || (retryCount == 0 && Enqueues.isSampled(request))) {
+                // The repeat of a try in doubt is likely to be a cheap duplicate. From the samples, brokers estimate
+                // the demand.
+                windows.consumePermits(getDestination(), countTasks());
+                sendPermitted();
+            } else {
+                windows.submitCall(getDestination(), this, retryCount > 0);
+            }
         }
 
-        private void sendPermitted() {
-            hasYielded = false;
+        @Override
+        public void sendPermitted() {
             long timeoutMillis = Math.max(1, callDeadlineMillis - environment.getTimeMillis());
             if (timeoutMillis < MAX_SENT_TIMEOUT_MILLIS && isEnqueue()) request.setTimeoutMillis((int) timeoutMillis);
             router.send(this);
         }
 
-        private boolean yieldToOldestCall() {
-            if (hasYielded || refusedCallsByQueue.isEmpty() || !isEnqueue()) return false;
-            SortedSet<RetryingCall> refusedCalls = refusedCallsByQueue.get(getQueue());
-            if (refusedCalls.isEmpty()) return false;
-            RetryingCall oldest = refusedCalls.first();
-            if (callDeadlineMillis - oldest.callDeadlineMillis < MIN_YIELD_AGE_MILLIS) return false;
-            if (oldest.acquirePermits() != null) return false;
-            refusedCalls.add(this);
-            refusedCalls.remove(oldest);
-            backoff = requireNonNull(oldest.backoff);
-            backoff.call = this;
-            hasYielded = true;
-            oldest.sendPermitted();
-            return true;
+        @Override
+        public int countTasks() {
+            return Enqueues.countTasks(request);
+        }
+
+        @Override
+        public long getDeadlineMillis() {
+            return callDeadlineMillis;
+        }
+
+        @Override
+        public void onExpired(Problem refusal) {
+            callback.onResult(Response.newBuilder().setProblem(refusal).build(), mayBeApplied);
         }
 
         @Override
         void onResponse(Response response, boolean isStreamLost) {
             Problem problem = findProblem(response);
-            Response refusal = problem != null && problem.getCode() == ErrorCode.OVERLOADED
-                    ? Response.newBuilder().setProblem(problem).build()
-                    : null;
-            if ((refusal != null || throttle.isActive()) && isEnqueue()) {
-                throttle.recordResponse(getQueue(), request, refusal, environment.getTimeMillis());
-            }
+            Problem refusal = problem != null && problem.getCode() == ErrorCode.OVERLOADED ? problem : null;
+            if ((refusal != null || windows.isActive()) && isEnqueue())
+                windows.recordResponse(getDestination(), countTasks(), refusal);
             if (problem == null) {
                 retryPolicy.recordSuccess();
                 callback.onResult(response, true);
@@ -172,19 +142,16 @@ final class RetryingCaller {
             }
         }
 
-        /** The repeat of a try in doubt is not throttled: it is likely to be a cheap duplicate, and ends the doubt. */
-        private @Nullable Response acquirePermits() {
-            return !mayBeApplied && throttle.isActive() && isEnqueue()
-                    ? throttle.acquirePermits(getQueue(), request, environment.getTimeMillis())
-                    : null;
-        }
-
         private boolean isEnqueue() {
-            return Enqueues.countTasks(request) > 0;
+            return countTasks() > 0;
         }
 
-        private String getQueue() {
-            return Enqueues.getFirstTask(request).getQueue();
+        private EnqueueWindows.Destination getDestination() {
+            if (destination == null) {
+                EnqueueTaskRequest task = Enqueues.getFirstTask(request);
+                destination = new EnqueueWindows.Destination(task.getQueue(), router.findPartition(task));
+            }
+            return destination;
         }
 
         private void handleProblem(Problem problem, boolean isStreamLost) {
@@ -197,17 +164,19 @@ final class RetryingCaller {
         }
 
         private boolean scheduleRetry(Problem problem, boolean isStreamLost) {
-            long delayMillis = isStreamLost ? 0 : retryPolicy.reserveRetryDelayMillis(retryCount++);
+            long delayMillis = isStreamLost ? 0 : drawRetryDelayMillis();
             if (environment.getTimeMillis() + delayMillis >= callDeadlineMillis) return false;
             deadlineMillis = callDeadlineMillis;
-            if (isStreamLost) {
-                router.send(this);
-            } else {
-                backoff = new Backoff(this);
-                environment.schedule(delayMillis, backoff);
-                if (problem.getCode() == ErrorCode.OVERLOADED && isEnqueue()) refusedCallsByQueue.put(getQueue(), this);
-            }
+            if (isStreamLost) router.send(this);
+            else environment.schedule(delayMillis, this::send);
             return true;
+        }
+
+        /** While other calls wait for the window, a retry only takes the turn of one of them, so it needs no budget. */
+        private long drawRetryDelayMillis() {
+            return destination != null && windows.hasWaitingCalls(destination)
+                    ? retryPolicy.drawDelayMillis(retryCount++)
+                    : retryPolicy.reserveRetryDelayMillis(retryCount++);
         }
 
         private @Nullable Problem findProblem(Response response) {

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.client.ScriptedEnvironment.ScriptedStream;
+import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.ClientFrame;
@@ -19,6 +20,7 @@ import io.fenceq.protocol.v1.EnqueueTaskResponse;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.GetQueueRequest;
+import io.fenceq.protocol.v1.QueueShards;
 import io.fenceq.protocol.v1.RepairTaskRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -58,6 +60,38 @@ class ProducerTest {
             getStream().takeRequests().forEach(getStream()::accept);
         }
         assertTrue(results.stream().allMatch(result -> result.isDone() && !result.isCompletedExceptionally()));
+    }
+
+    /** The broker accepts 200 tasks per round trip, which is half of what one of the two partitions gets. */
+    @Test
+    void usesBrokersCapacityWithFewRefusalsAndSparesOtherPartitions() {
+        enqueue("q", "first", "first");
+        getStream()
+                .deliver(ServerFrame.newBuilder()
+                        .addQueueShards(QueueShards.newBuilder().setQueue("q").setPartitionCount(2)));
+        getStream().takeRequests().forEach(getStream()::accept);
+        int acceptedCount = 0;
+        int refusedCount = 0;
+        for (int round = 0; round < 100; round++) {
+            for (int index = 0; index < 800; index++) enqueue("q", "task", round + "-" + index);
+            environment.advance(20);
+            int capacity = 200;
+            int otherCount = 0;
+            for (Request request : getStream().takeRequests()) {
+                boolean isOther =
+                        Partitioning.getPartition(request.getEnqueueTask().getOrderingKey(), 2) == 1;
+                boolean isAccepted = isOther || capacity-- > 0;
+                if (isAccepted) getStream().accept(request);
+                else getStream().refuse(request, ErrorCode.OVERLOADED);
+                if (isOther) otherCount++;
+                else if (!isAccepted) refusedCount++;
+                else if (round >= 20) acceptedCount++;
+            }
+            assertTrue(otherCount > 300, "round=" + round + ", otherCount=" + otherCount);
+        }
+
+        assertEquals(200 * 80, acceptedCount);
+        assertTrue(refusedCount < acceptedCount / 5, "refusedCount=" + refusedCount);
     }
 
     @Test

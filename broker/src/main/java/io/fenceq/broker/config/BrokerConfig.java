@@ -37,6 +37,7 @@ public record BrokerConfig(
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._:-]{1,255}");
     private static final Pattern WILDCARD_HOST_PATTERN = Pattern.compile("[0.:]+");
     private static final int MAX_CLIENT_THREAD_COUNT = 256;
+    private static final int MAX_DEFAULT_THREAD_COUNT = 4;
     private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(10);
 
     public BrokerConfig {
@@ -90,13 +91,16 @@ public record BrokerConfig(
                 /* isKeptWhenSlow= */ false);
     }
 
-    /** Few threads, because each wake-up costs more CPU than the messages that it handles. */
-    public static int getDefaultClientThreadCount() {
-        return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    /**
+     * Returns the default number of client threads, and again of owner threads. They leave a third of the cores to a store node,
+     * and are few, because each wake-up costs more CPU than the messages that it handles.
+     */
+    public static int computeThreadCount(int coreCount) {
+        return Math.min(MAX_DEFAULT_THREAD_COUNT, (coreCount + 2) / 3);
     }
 
-    public static int getDefaultOwnerThreadCount() {
-        return Runtime.getRuntime().availableProcessors() < 8 ? 1 : 2;
+    public static int getDefaultThreadCount() {
+        return computeThreadCount(Runtime.getRuntime().availableProcessors());
     }
 
     public static long getDefaultBufferBudgetBytes() {

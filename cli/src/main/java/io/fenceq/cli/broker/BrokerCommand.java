@@ -76,7 +76,7 @@ public final class BrokerCommand implements Callable<Integer> {
     String advertisedHost;
 
     @Option(names = "--client-threads", paramLabel = "N", description = "Threads for client connections.")
-    int clientThreadCount = BrokerConfig.getDefaultClientThreadCount();
+    int clientThreadCount = BrokerConfig.getDefaultThreadCount();
 
     @Option(
             names = "--owner-threads",
@@ -148,7 +148,7 @@ public final class BrokerCommand implements Callable<Integer> {
                 Duration.ofMillis(batchMillis),
                 parseLocation(),
                 requireNonNullElse(
-                        ownerThreadCount, location.database() == null ? BrokerConfig.getDefaultOwnerThreadCount() : 1),
+                        ownerThreadCount, location.database() == null ? BrokerConfig.getDefaultThreadCount() : 1),
                 node.isKeptWhenSlow);
         node.logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();

@@ -1,5 +1,7 @@
 package io.fenceq.cli.cluster;
 
+import com.google.common.primitives.Ints;
+import io.fenceq.broker.config.BrokerConfig;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.store.raft.StoreNodeOptions;
@@ -17,6 +19,9 @@ import java.util.stream.Collectors;
  * client ports, the store nodes' ports, the brokers' ports for each other, and the store nodes' HTTP ports.
  */
 public final class ClusterLayout {
+    /** The clients of a local cluster need the other cores. */
+    private static final int MAX_CORES_PER_BROKER = 6;
+
     private ClusterLayout() {}
 
     /** Returns the nodes, without process IDs, or throws if one of their ports is in use. */
@@ -37,16 +42,16 @@ public final class ClusterLayout {
         int nodeCount = options.brokerCount() + options.storeCount();
         List<String> brokerJava = NodeJvm.createJavaCommand(nodeCount, ClusterNode.BROKER_ROLE);
         List<String> storeJava = NodeJvm.createJavaCommand(nodeCount, ClusterNode.STORE_ROLE);
-        // Each thread has its own wake-ups, so threads beyond the node's share of the cores only cost CPU.
-        int clientThreadCount = Runtime.getRuntime().availableProcessors() / nodeCount / 2 + 1;
+        int threadCount = BrokerConfig.computeThreadCount(Ints.constrainToRange(
+                Runtime.getRuntime().availableProcessors() / options.brokerCount(), 1, MAX_CORES_PER_BROKER));
         Path directory = options.dataDirectory();
         List<ClusterNode> nodes = new ArrayList<>();
         for (int index = 0; index < options.brokerCount(); index++) {
             String name = ClusterNode.BROKER_ROLE + "-" + index;
             String httpAddress = formatAddress(basePort + index);
             List<String> command = createCommand(brokerJava, directory, ClusterNode.BROKER_ROLE, name);
-            command.add("--client-threads=" + clientThreadCount);
-            command.add("--owner-threads=1");
+            command.add("--client-threads=" + threadCount);
+            if (options.databaseUrl() == null) command.add("--owner-threads=" + threadCount);
             command.add("--warm-up-seconds=0");
             command.add("--listen=" + httpAddress);
             command.add("--peer-listen=" + formatAddress(firstPeerPort + index));

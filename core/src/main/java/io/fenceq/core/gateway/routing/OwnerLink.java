@@ -10,7 +10,6 @@ import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
-import io.fenceq.protocol.EnqueueThrottle;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.Response;

@@ -1,5 +1,6 @@
-package io.fenceq.protocol;
+package io.fenceq.core.gateway.routing;
 
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.v1.RequestOrBuilder;
 import io.fenceq.protocol.v1.Response;
 import java.util.HashMap;
@@ -7,13 +8,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses at a sender most of the enqueues that its receiver would refuse, because even a refusal costs the receiver CPU.
+ * Refuses at a gateway most of the enqueues that their receiver, an owner, would refuse, because even a refusal costs it CPU.
  * While the receiver refuses enqueues of a destination, each task for it needs a permit, and the answers return permits.
- * The receiver thus gets somewhat more than it accepts, and alone decides the rate. SDKs and gateways both use it.
+ * The receiver thus gets somewhat more than it accepts, and alone decides the rate.
  *
  * @param <D> identifies a destination, such as a queue
  */
-public final class EnqueueThrottle<D> {
+final class EnqueueThrottle<D> {
     private static final double PERMITS_PER_REFUSED_TASK = 0.5;
 
     /** A destination is throttled for this long after its receiver's last refusal. */
@@ -32,12 +33,12 @@ public final class EnqueueThrottle<D> {
     private long nextCleanupMillis = Long.MIN_VALUE;
 
     /** The receiver gets about {@code sentPerAcceptedTask} times the tasks that it accepts. */
-    public EnqueueThrottle(double sentPerAcceptedTask) {
+    EnqueueThrottle(double sentPerAcceptedTask) {
         permitsPerAcceptedTask = 1 + (sentPerAcceptedTask - 1) * (1 - PERMITS_PER_REFUSED_TASK);
     }
 
     /** Returns false only if no destination is throttled. */
-    public boolean isActive() {
+    boolean isActive() {
         return !permitsByDestination.isEmpty();
     }
 
@@ -45,7 +46,8 @@ public final class EnqueueThrottle<D> {
      * Returns null if {@code enqueue} may be sent, as a {@linkplain Enqueues#isSampled sample} always may. Otherwise returns
      * the receiver's last refusal, which names the cause.
      */
-    public @Nullable Response acquirePermits(D destination, RequestOrBuilder enqueue, long nowMillis) {
+    @Nullable
+    Response acquirePermits(D destination, RequestOrBuilder enqueue, long nowMillis) {
         Permits permits = permitsByDestination.get(destination);
         if (permits == null || nowMillis >= permits.expiryMillis) return null;
         if (permits.count <= 0) return Enqueues.isSampled(enqueue) ? null : permits.lastRefusal;
@@ -54,7 +56,7 @@ public final class EnqueueThrottle<D> {
     }
 
     /** Returns whether one task may be sent, whether or not it is a sample. */
-    public boolean tryAcquirePermit(D destination, long nowMillis) {
+    boolean tryAcquirePermit(D destination, long nowMillis) {
         Permits permits = permitsByDestination.get(destination);
         if (permits == null || nowMillis >= permits.expiryMillis) return true;
         if (permits.count <= 0) return false;
@@ -63,11 +65,11 @@ public final class EnqueueThrottle<D> {
     }
 
     /** {@code refusal} is null unless the receiver has refused {@code enqueue}. */
-    public void recordResponse(D destination, RequestOrBuilder enqueue, @Nullable Response refusal, long nowMillis) {
+    void recordResponse(D destination, RequestOrBuilder enqueue, @Nullable Response refusal, long nowMillis) {
         recordResponse(destination, Enqueues.countTasks(enqueue), refusal, nowMillis);
     }
 
-    public void recordResponse(D destination, int taskCount, @Nullable Response refusal, long nowMillis) {
+    void recordResponse(D destination, int taskCount, @Nullable Response refusal, long nowMillis) {
         boolean isRefused = refusal != null;
         if (nowMillis >= nextCleanupMillis) {
             permitsByDestination.values().removeIf(permits -> nowMillis >= permits.expiryMillis);

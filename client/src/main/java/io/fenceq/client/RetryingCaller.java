@@ -158,12 +158,12 @@ final class RetryingCaller {
             mayBeApplied |= problem.getCode() == ErrorCode.OUTCOME_UNKNOWN;
             // A repair is not idempotent: its repeat could also retry or redrive the task's next failure.
             boolean isUnsafe = mayBeApplied && (request.hasRepairTask() || request.hasRepairTasks());
-            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(problem, isStreamLost)) {
+            if (!problem.getRetryable() || isUnsafe || !scheduleRetry(isStreamLost)) {
                 callback.onResult(Response.newBuilder().setProblem(problem).build(), mayBeApplied);
             }
         }
 
-        private boolean scheduleRetry(Problem problem, boolean isStreamLost) {
+        private boolean scheduleRetry(boolean isStreamLost) {
             long delayMillis = isStreamLost ? 0 : drawRetryDelayMillis();
             if (environment.getTimeMillis() + delayMillis >= callDeadlineMillis) return false;
             deadlineMillis = callDeadlineMillis;

@@ -60,7 +60,12 @@ public final class BrokerCore implements Role {
 
         List<Context> contexts = environments.stream()
                 .map(environment -> new Context(
-                        self.name(), store.getLayout(), options, environment.clock(), environment.random(), metrics))
+                        self.name(),
+                        store.getLayout(),
+                        options,
+                        environment.clock(),
+                        environment.random(),
+                        metrics.createForThread()))
                 .toList();
         context = contexts.get(0);
         membership = new Membership(context, store, self, location, new LocalOwners(environments.size()));
@@ -101,7 +106,7 @@ public final class BrokerCore implements Role {
                             context.options.scaleLimits((double) owners.size() / threads.size()),
                             thread.clock(),
                             thread.random(),
-                            context.metrics),
+                            context.metrics.createForThread()),
                     new Gateway.Identity(incarnation, gateways.size(), gateways),
                     thread.executor(),
                     membership.takeSnapshot(),

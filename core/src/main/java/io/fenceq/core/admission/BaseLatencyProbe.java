@@ -85,8 +85,8 @@ final class BaseLatencyProbe {
         state = State.IDLE;
     }
 
-    void recordWork(int cost, boolean isBulk, long startNanos) {
-        if (startNanos >= round.startNanos) round.addWork(cost, isBulk, context.getNanos() - startNanos);
+    void recordWork(int count, int cost, boolean isBulk, long startNanos) {
+        if (startNanos >= round.startNanos) round.addWork(count, cost, isBulk, context.getNanos() - startNanos);
     }
 
     /** Ends the probe and returns its last round, or the one before if a pause has slowed the last. Returns null if it continues. */

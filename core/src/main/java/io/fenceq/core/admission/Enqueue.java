@@ -2,8 +2,8 @@ package io.fenceq.core.admission;
 
 import io.fenceq.core.call.ShardCall;
 
-/** One task or atomic batch from its arrival at the owner. Once it has started, it holds a part of the window until its answer. */
-final class Enqueue implements ShardCall.Listener {
+/** One task or atomic batch, from its arrival at the owner until it starts or is refused. */
+final class Enqueue {
     /** About 64 KiB. A few such tasks at once delay every other commit. */
     private static final int LARGE_TASK_COST = 32;
 
@@ -12,12 +12,7 @@ final class Enqueue implements ShardCall.Listener {
     final int cost;
     final long arrivalNanos;
 
-    private final WorkScheduler scheduler;
-    private long startNanos;
-    private boolean isBulk;
-
-    Enqueue(WorkScheduler scheduler, ShardCall call, EnqueueTarget target, long arrivalNanos) {
-        this.scheduler = scheduler;
+    Enqueue(ShardCall call, EnqueueTarget target, long arrivalNanos) {
         this.call = call;
         this.target = target;
         this.arrivalNanos = arrivalNanos;
@@ -30,17 +25,5 @@ final class Enqueue implements ShardCall.Listener {
 
     boolean isPartOfBatch() {
         return call.isBatch;
-    }
-
-    void start(long nowNanos, boolean isBulkWork) {
-        startNanos = nowNanos;
-        isBulk = isBulkWork;
-        call.addListener(this);
-        target.startEnqueue(call);
-    }
-
-    @Override
-    public void onAnswered(ShardCall answeredCall, boolean isSuccessful) {
-        scheduler.finishWork(cost, isBulk, startNanos, isSuccessful);
     }
 }

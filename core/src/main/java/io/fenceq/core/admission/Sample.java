@@ -22,15 +22,15 @@ final class Sample {
         this.startNanos = startNanos;
     }
 
-    void addWork(int cost, boolean isBulk, long latencyNanos) {
+    void addWork(int count, int cost, boolean isBulk, long latencyNanos) {
         finishedCost += cost;
         if (isBulk) {
-            bulkCount++;
-            bulkNanos += latencyNanos;
+            bulkCount += count;
+            bulkNanos += count * latencyNanos;
         } else {
-            regularCount++;
-            regularNanos += latencyNanos;
-            regularSquareSum += (double) latencyNanos * (double) latencyNanos;
+            regularCount += count;
+            regularNanos += count * latencyNanos;
+            regularSquareSum += count * (double) latencyNanos * (double) latencyNanos;
         }
     }
 

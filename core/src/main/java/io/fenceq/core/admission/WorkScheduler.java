@@ -3,6 +3,7 @@ package io.fenceq.core.admission;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.call.CallTotals;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides in which order an owner starts the work of one store group, within its {@link WorkWindows}. Work waits here,
@@ -40,6 +42,14 @@ public final class WorkScheduler {
 
     /** A queue with this fraction of the waiting cost can take most of the capacity if it alone stays regular. */
     private static final int DOMINANT_SHARE_DIVISOR = 8;
+
+    /** The enqueues that have started at one time. Each holds a part of the window until its answer. */
+    private record EnqueueStart(WorkWindows windows, boolean isBulk, long startNanos) implements ShardCall.Listener {
+        @Override
+        public void onAnswered(CallTotals calls, boolean isSuccessful) {
+            windows.finishWork(calls.enqueueCallCount, calls.admissionCost, isBulk, startNanos, isSuccessful);
+        }
+    }
 
     private final Context context;
     private final AdmissionControl owner;
@@ -66,6 +76,7 @@ public final class WorkScheduler {
     /** The cost that has started in fair order, less that in arrival order. */
     private long arrivalOrderCredit;
 
+    private @Nullable EnqueueStart lastStart;
     private int remainingHandOutsOfTurn;
     private long handOutCostOfTurn;
     private int waitingCost;
@@ -88,7 +99,7 @@ public final class WorkScheduler {
     /** Passes {@code call} to {@code target}, now or later, or refuses it. The enqueues of a queue start in order. */
     public void submitEnqueue(ShardCall call, EnqueueTarget target) {
         long nowNanos = context.getNanos();
-        var enqueue = new Enqueue(this, call, target, nowNanos);
+        var enqueue = new Enqueue(call, target, nowNanos);
         long queueId = call.getFirstQueueId();
         EnqueueFlow flow = enqueueFlowsByQueueId.get(queueId);
         if (flow == null) {
@@ -159,7 +170,7 @@ public final class WorkScheduler {
     }
 
     public void finishHandOut(int bodyBytes, long startNanos, boolean isCommitted) {
-        finishWork(Costs.computeCost(1, bodyBytes), true, startNanos, isCommitted);
+        windows.finishWork(1, Costs.computeCost(1, bodyBytes), true, startNanos, isCommitted);
     }
 
     void setMinStoreLatency(long nanos) {
@@ -172,10 +183,6 @@ public final class WorkScheduler {
 
     int getWaitingBatchCost() {
         return waitingBatchCost;
-    }
-
-    void finishWork(int cost, boolean isBulk, long startNanos, boolean isCommitted) {
-        windows.finishWork(cost, isBulk, startNanos, isCommitted);
     }
 
     /**
@@ -241,7 +248,11 @@ public final class WorkScheduler {
     private void startEnqueue(Enqueue enqueue, boolean isBulk) {
         windows.startWork(enqueue.cost, isBulk);
         if (isBulk) windows.recordBulkEnqueue();
-        enqueue.start(context.getNanos(), isBulk);
+        if (lastStart == null || lastStart.isBulk != isBulk || lastStart.startNanos != context.getNanos())
+            lastStart = new EnqueueStart(windows, isBulk, context.getNanos());
+        enqueue.call.admissionCost = enqueue.cost;
+        enqueue.call.admissionListener = lastStart;
+        enqueue.target.startEnqueue(enqueue.call);
     }
 
     private Enqueue removeFirstEnqueue(EnqueueFlow flow) {

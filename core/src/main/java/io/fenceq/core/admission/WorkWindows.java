@@ -87,7 +87,8 @@ final class WorkWindows {
         bulk.recordStart(cost, context.getNanos());
     }
 
-    void finishWork(int cost, boolean isBulk, long startNanos, boolean isCommitted) {
+    /** {@code cost} is the sum over {@code count} enqueues or hand-outs. */
+    void finishWork(int count, int cost, boolean isBulk, long startNanos, boolean isCommitted) {
         runningCost -= cost;
         if (isBulk) runningBulkCost -= cost;
         checkState(
@@ -97,8 +98,8 @@ final class WorkWindows {
                 runningCost);
         if (!isCommitted) return;
         long nowNanos = context.getNanos();
-        sample.addWork(cost, isBulk, nowNanos - startNanos);
-        if (probe.isRunning()) probe.recordWork(cost, isBulk, startNanos);
+        sample.addWork(count, cost, isBulk, nowNanos - startNanos);
+        if (probe.isRunning()) probe.recordWork(count, cost, isBulk, startNanos);
     }
 
     void setCatchingUp(boolean isCatchingUp) {

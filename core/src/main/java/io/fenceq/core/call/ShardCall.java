@@ -3,7 +3,6 @@ package io.fenceq.core.call;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.common.Receipt;
-import io.fenceq.core.lease.CommitOutput;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.proto.ShardResponse.Rejection;
@@ -18,18 +17,18 @@ import org.jspecify.annotations.Nullable;
  * One {@link ShardRequest} at its owner. It is answered exactly once. {@link CallDecoder} sets its fields, which that message
  * documents. An enqueue or a plain completion is decoded in place, so {@link #request} has only its rare fields.
  */
-public final class ShardCall implements CommitOutput.Recipient {
+public final class ShardCall {
     public interface Responder {
         void sendResponse(ShardResponse response);
 
-        /** The range is a length-delimited ShardResponse. */
-        void sendEncodedResponse(byte[] bytes, int offset, int length);
+        /** The range has length-delimited ShardResponses. */
+        void sendEncodedResponses(byte[] bytes, int offset, int length);
     }
 
-    /** Holds capacity for a call until it is answered. */
+    /** Holds capacity for calls until they are answered. */
     public interface Listener {
-        /** A call that is not {@code isSuccessful} may not have reached the store. */
-        void onAnswered(ShardCall call, boolean isSuccessful);
+        /** Calls that are not {@code isSuccessful} may not have reached the store. */
+        void onAnswered(CallTotals calls, boolean isSuccessful);
     }
 
     public long id;
@@ -61,13 +60,20 @@ public final class ShardCall implements CommitOutput.Recipient {
 
     public @Nullable CallOrder callOrder;
 
-    // Of the tenure that has started the call.
-    private long tenureEpoch;
-    private long historyId;
+    /** The part of the admission window that an enqueue holds, from its start on. */
+    public int admissionCost;
 
-    private final Responder responder;
-    private @Nullable Listener firstListener;
-    private @Nullable Listener secondListener;
+    /** Of an enqueue that admission control has started. */
+    public @Nullable Listener admissionListener;
+
+    /** Of a call that counts against the limits on pending requests. */
+    public @Nullable Listener shardListener;
+
+    // Of the tenure that has started the call.
+    long tenureEpoch;
+    long historyId;
+
+    final Responder responder;
     private boolean isAnswered;
 
     ShardCall(Responder responder) {
@@ -83,7 +89,7 @@ public final class ShardCall implements CommitOutput.Recipient {
             }
 
             @Override
-            public void sendEncodedResponse(byte[] bytes, int offset, int length) {
+            public void sendEncodedResponses(byte[] bytes, int offset, int length) {
                 onAnswered.run();
             }
         });
@@ -100,13 +106,6 @@ public final class ShardCall implements CommitOutput.Recipient {
         return tasks.get(0).queueId;
     }
 
-    /** A call has at most two: the scheduler of enqueues, and the limit on pending requests. */
-    public void addListener(Listener listener) {
-        checkState(secondListener == null, "the call with id=%s has too many listeners", id);
-        if (firstListener == null) firstListener = listener;
-        else secondListener = listener;
-    }
-
     /** Every further answer names this tenure. */
     public void setTenure(long tenureEpoch, long historyId) {
         this.tenureEpoch = tenureEpoch;
@@ -118,7 +117,12 @@ public final class ShardCall implements CommitOutput.Recipient {
     }
 
     public void answer(ShardResponse.Builder response) {
-        finish(response.hasResponse() && !response.getResponse().hasProblem());
+        markAnswered();
+        boolean isSuccessful = response.hasResponse() && !response.getResponse().hasProblem();
+        var totals = new CallTotals();
+        totals.addCall(this);
+        if (shardListener != null) shardListener.onAnswered(totals, isSuccessful);
+        if (admissionListener != null) admissionListener.onAnswered(totals, isSuccessful);
         responder.sendResponse(response.setId(id)
                 .setTenureEpoch(tenureEpoch)
                 .setHistoryId(historyId)
@@ -126,7 +130,7 @@ public final class ShardCall implements CommitOutput.Recipient {
     }
 
     /**
-     * Writes a length-delimited ShardResponse for {@link #onCommitted}. {@code resultWriter} writes the content of the
+     * Writes a length-delimited ShardResponse for an {@link AnswerRun}. {@code resultWriter} writes the content of the
      * field {@code resultFieldNumber} of its Response.
      */
     public void writeResponse(FieldWriter output, int resultFieldNumber, Consumer<FieldWriter> resultWriter) {
@@ -143,26 +147,17 @@ public final class ShardCall implements CommitOutput.Recipient {
         output.endMessage(envelopeOffset);
     }
 
-    @Override
     public int preloadMemory() {
-        return (isAnswered ? 1 : 0) + shard + (int) heapBytes + tasks.size() + (secondListener == null ? 0 : 1);
+        return shard + tasks.size();
     }
 
-    @Override
-    public void onCommitted(byte[] bytes, int offset, int length) {
-        finish(true);
-        responder.sendEncodedResponse(bytes, offset, length);
-    }
-
-    @Override
+    /** The tenure has ended. If {@code wasSent}, the call may have been committed. */
     public void onAbandoned(boolean wasSent) {
         reject(wasSent ? Rejection.IN_DOUBT : Rejection.NOT_OWNER);
     }
 
-    private void finish(boolean isSuccessful) {
+    void markAnswered() {
         checkState(!isAnswered, "the call with id=%s is answered twice", id);
         isAnswered = true;
-        if (secondListener != null) secondListener.onAnswered(this, isSuccessful);
-        if (firstListener != null) firstListener.onAnswered(this, isSuccessful);
     }
 }

@@ -7,7 +7,7 @@ import io.fenceq.store.StoreLayout;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/** What all parts of one role of a broker share. Only {@link #metrics} is shared with its other roles. */
+/** What all parts of one role of a broker share. Only the totals of {@link #metrics} include its other roles. */
 public final class Context {
     public static final long MILLISECOND = 1_000_000;
     public static final long SECOND = 1_000 * MILLISECOND;

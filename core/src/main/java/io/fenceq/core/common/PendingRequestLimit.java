@@ -1,5 +1,8 @@
 package io.fenceq.core.common;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fenceq.core.call.CallTotals;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
@@ -60,6 +63,17 @@ public final class PendingRequestLimit {
 
     public void remove(Request request) {
         update(request, -1);
+    }
+
+    public void removeCalls(CallTotals calls) {
+        enqueueCount -= calls.enqueuedTaskCount;
+        enqueueBytes -= calls.enqueueBytes;
+        receiptCount -= calls.receiptCount;
+        otherCount -= calls.otherCount;
+        otherBytes -= calls.otherBytes;
+        checkState(
+                (enqueueCount | enqueueBytes | receiptCount | otherCount | otherBytes) >= 0,
+                "more calls were removed than added");
     }
 
     public Response createRefusal() {

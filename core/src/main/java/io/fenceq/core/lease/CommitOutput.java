@@ -9,6 +9,7 @@ import io.fenceq.protocol.wire.FieldWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that one commit releases. They are encoded when they are decided, one after the other in one buffer. */
 public final class CommitOutput implements Tenure.CommitCallback {
@@ -36,6 +37,17 @@ public final class CommitOutput implements Tenure.CommitCallback {
     void addRecipient(Recipient recipient) {
         recipients.add(recipient);
         endOffsets.add(writer.size());
+    }
+
+    /** Returns null if there is none. */
+    @Nullable
+    Recipient findLastRecipient() {
+        return recipients.isEmpty() ? null : recipients.get(recipients.size() - 1);
+    }
+
+    /** The last recipient also gets what has been written since it was added. */
+    void extendLastMessage() {
+        endOffsets.set(endOffsets.size() - 1, writer.size());
     }
 
     @Override

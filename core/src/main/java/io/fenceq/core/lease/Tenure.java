@@ -54,6 +54,9 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         /** Returns by how much the encoding of the changed rows has grown since the last call. */
         int countAddedBytes();
 
+        /** See {@link #getReleasedSequence}. */
+        default void onReleased(long sequence) {}
+
         /** Called once, before the unconfirmed callbacks are abandoned. */
         void onFenced();
     }
@@ -98,6 +101,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private final ArrayDeque<Batch> unsent = new ArrayDeque<>();
     private Batch open;
     private long confirmedSequence;
+    private long releasedSequence;
 
     // Invariant: tenureEpoch <= resendEpoch <= epoch, and every allocated ID has an epoch of at most epoch.
     private long epoch;
@@ -126,6 +130,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         epoch = lease.epoch();
         resendEpoch = epoch;
         confirmedSequence = lease.lastSequence();
+        releasedSequence = confirmedSequence;
         open = new Batch(confirmedSequence + 1);
         lastSealNanos = context.getNanos();
         nextSendNanos = lastSealNanos - NANOS_PER_FENCING_EPOCH;
@@ -152,6 +157,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     public long getConfirmedSequence() {
         return confirmedSequence;
+    }
+
+    /** Returns the sequence of the last confirmed commit whose callbacks have all returned. */
+    public long getReleasedSequence() {
+        return releasedSequence;
     }
 
     /** Returns the sequence with which a change that is decided now will commit. */
@@ -231,6 +241,16 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     public void sendAfterCommit(CommitOutput.Recipient recipient) {
         if (isFenced) recipient.onAbandoned(false);
         else requireNonNull(open.output).addRecipient(recipient);
+    }
+
+    /** Returns the recipient of the open batch's last ended message, or null. */
+    public CommitOutput.@Nullable Recipient findLastRecipient() {
+        return isFenced || open.output == null ? null : open.output.findLastRecipient();
+    }
+
+    /** Instead of {@link #sendAfterCommit}, appends the message to that of {@link #findLastRecipient}. */
+    public void extendLastMessage() {
+        requireNonNull(open.output).extendLastMessage();
     }
 
     /** Makes the open batch commit, with about {@code bytes} more of changes. */
@@ -351,6 +371,8 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
             Batch batch = sent.isEmpty() ? unsent.remove() : sent.remove();
             confirmedSequence = batch.sequence;
             for (CommitCallback callback : batch.callbacks) callback.onCommitted();
+            releasedSequence = batch.sequence;
+            listener.onReleased(releasedSequence);
         }
     }
 

@@ -1,10 +1,14 @@
 package io.fenceq.core.metrics;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLongArray;
 
-/** A broker's counters and latency histograms, for any thread. */
+/**
+ * A broker's counters and latency histograms. Any thread can read the totals. Each thread writes through its own instance,
+ * because an atomic instruction would wait for all of the processor's pending writes.
+ */
 public final class CoreMetrics {
     public enum Counter {
         ENQUEUED_TASKS("fenceq_enqueued_tasks_total", "Tasks created."),
@@ -69,28 +73,48 @@ public final class CoreMetrics {
         }
     }
 
+    private final List<CoreMetrics> allThreads;
     private final LatencyHistogram[] histograms = Arrays.stream(Latency.values())
             .map(latency -> new LatencyHistogram())
             .toArray(LatencyHistogram[]::new);
-    private final LongAdder[] values =
-            Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
+    private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
+
+    public CoreMetrics() {
+        this(new CopyOnWriteArrayList<>());
+    }
+
+    private CoreMetrics(List<CoreMetrics> allThreads) {
+        this.allThreads = allThreads;
+        allThreads.add(this);
+    }
+
+    /** Returns the instance through which another thread adds to the same totals. */
+    public CoreMetrics createForThread() {
+        return new CoreMetrics(allThreads);
+    }
 
     @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
     public long get(Counter counter) {
-        return values[counter.ordinal()].sum();
+        return allThreads.stream()
+                .mapToLong(metrics -> metrics.values.get(counter.ordinal()))
+                .sum();
+    }
+
+    /** Returns a copy of the totals. */
+    @SuppressWarnings("EnumOrdinal")
+    public LatencyHistogram getHistogram(Latency latency) {
+        var total = new LatencyHistogram();
+        for (CoreMetrics metrics : allThreads) total.addHistogram(metrics.histograms[latency.ordinal()]);
+        return total;
     }
 
     @SuppressWarnings("EnumOrdinal")
-    public LatencyHistogram getHistogram(Latency latency) {
-        return histograms[latency.ordinal()];
-    }
-
     public void recordLatency(Latency latency, long nanos) {
-        getHistogram(latency).recordNanos(nanos);
+        histograms[latency.ordinal()].recordNanos(nanos);
     }
 
     @SuppressWarnings("EnumOrdinal")
     public void increment(Counter counter) {
-        values[counter.ordinal()].increment();
+        values.setOpaque(counter.ordinal(), values.getPlain(counter.ordinal()) + 1);
     }
 }

@@ -2,11 +2,11 @@ package io.fenceq.core.metrics;
 
 import java.util.Arrays;
 import java.util.OptionalDouble;
-import java.util.concurrent.atomic.DoubleAdder;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
-/** Counts durations in fixed buckets, so that the counts of several brokers can be added. Thread-safe. */
+/** Counts durations in fixed buckets, so that the counts of several brokers can be added. One thread writes, and any can read. */
 public final class LatencyHistogram {
     /** Inclusive upper bounds. They are part of the peer protocol. One more bucket counts all longer durations. */
     private static final long[] BOUNDS_MICROS = {
@@ -32,24 +32,37 @@ public final class LatencyHistogram {
 
     public static final int BUCKET_COUNT = BOUNDS_MICROS.length + 1;
 
-    private final LongAdder[] counts =
-            Stream.generate(LongAdder::new).limit(BUCKET_COUNT).toArray(LongAdder[]::new);
-    private final DoubleAdder sumNanos = new DoubleAdder();
+    private final AtomicLongArray counts = new AtomicLongArray(BUCKET_COUNT);
+    /** The bits of a double, because a sum of backlog ages can exceed a long. */
+    private final AtomicLong sumNanos = new AtomicLong();
 
-    public void recordNanos(long nanos) {
+    void recordNanos(long nanos) {
         int bucket = 0;
         while (bucket < BOUNDS_MICROS.length && nanos > 1_000 * BOUNDS_MICROS[bucket]) bucket++;
-        counts[bucket].increment();
-        sumNanos.add((double) nanos);
+        addCount(bucket, 1);
+        addNanos((double) nanos);
+    }
+
+    void addHistogram(LatencyHistogram other) {
+        for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) addCount(bucket, other.counts.get(bucket));
+        addNanos(Double.longBitsToDouble(other.sumNanos.get()));
+    }
+
+    private void addCount(int bucket, long count) {
+        counts.setOpaque(bucket, counts.getPlain(bucket) + count);
+    }
+
+    private void addNanos(double nanos) {
+        sumNanos.setOpaque(Double.doubleToRawLongBits(Double.longBitsToDouble(sumNanos.getPlain()) + nanos));
     }
 
     /** Returns a copy of the count of each bucket. The counts are not cumulative. */
     public long[] getCounts() {
-        return Arrays.stream(counts).mapToLong(LongAdder::sum).toArray();
+        return IntStream.range(0, BUCKET_COUNT).mapToLong(counts::get).toArray();
     }
 
     public double getSumSeconds() {
-        return sumNanos.sum() / 1e9;
+        return Double.longBitsToDouble(sumNanos.get()) / 1e9;
     }
 
     /** Returns the upper bound of each bucket; the last is infinite. */

@@ -3,6 +3,7 @@ package io.fenceq.core.owner;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.admission.EnqueueTarget;
+import io.fenceq.core.call.CallTotals;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.PendingRequestLimit;
@@ -27,8 +28,11 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     /** The share of the owner's pending requests that one shard may have, so that a flooded queue spares the others. */
     private static final int ADMISSION_SHARE = 4;
 
+    final int id;
+    /** Maintained by {@link Owner}. */
+    int unrecordedRequestCount;
+
     private final Owner owner;
-    private final int id;
     private final PendingRequestLimit admission;
     // Requests that arrived before the shard was open.
     private final ArrayDeque<ShardCall> heldRequests = new ArrayDeque<>();
@@ -81,8 +85,9 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
             call.answer(ShardResponse.newBuilder().setResponse(limit.createRefusal()));
             return;
         }
-        countCall(call, 1);
-        call.addListener(this);
+        admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, 1);
+        owner.admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, 1);
+        call.shardListener = this;
         if (shard != null && shard.isOpen()) {
             RequestOperations.startRequest(shard, call);
         } else {
@@ -92,17 +97,13 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     }
 
     @Override
-    public void onAnswered(ShardCall call, boolean isSuccessful) {
-        countCall(call, -1);
+    public void onAnswered(CallTotals calls, boolean isSuccessful) {
+        admission.removeCalls(calls);
+        owner.admission.removeCalls(calls);
     }
 
     private static boolean hasCapacity(PendingRequestLimit limit, ShardCall call) {
         return limit.hasCapacity(call.tasks.size(), call.receipt != null, call.heapBytes);
-    }
-
-    private void countCall(ShardCall call, int sign) {
-        admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, sign);
-        owner.admission.update(call.tasks.size(), call.receipt != null, call.heapBytes, sign);
     }
 
     void sendLeaseNotices(Set<Long> sessionIds, Set<Long> gateways) {

@@ -204,7 +204,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
     }
 
     @Override
-    public void sendEncodedResponse(byte[] bytes, int offset, int length) {
+    public void sendEncodedResponses(byte[] bytes, int offset, int length) {
         appendEncoded(RESPONSES).writeRawBytes(bytes, offset, length);
     }
 }

@@ -31,6 +31,7 @@ import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.MembershipView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +67,7 @@ public final class Owner {
     final CallDecoder callDecoder = new CallDecoder();
 
     private final Int2ObjectMap<AssignedShard> shardsById = new Int2ObjectLinkedOpenHashMap<>();
+    private final List<AssignedShard> calledShards = new ArrayList<>();
     private final Set<AssignedShard> pendingHandOvers = new LinkedHashSet<>();
     private final Map<Long, GatewayConnection> connectionsByGatewayId = new TreeMap<>();
     private final Map<Long, GatewayConnection> localConnectionsByGatewayId = new TreeMap<>();
@@ -132,6 +134,17 @@ public final class Owner {
             Preloader.preloadChunk(calls, index, this::preloadAttempt);
             handleCall(calls.get(index));
         }
+        for (AssignedShard shard : calledShards) {
+            host.recordRequests(shard.id, shard.unrecordedRequestCount);
+            shard.unrecordedRequestCount = 0;
+        }
+        calledShards.clear();
+    }
+
+    /** The host's counters are atomic, so they are updated once per frame. */
+    private void recordRequests(AssignedShard shard, int requestCount) {
+        if (shard.unrecordedRequestCount == 0) calledShards.add(shard);
+        shard.unrecordedRequestCount += requestCount;
     }
 
     private int preloadAttempt(ShardCall call) {
@@ -152,7 +165,7 @@ public final class Owner {
         } else {
             // Bulk work takes whatever capacity is spare. As load, it would push the other shards to other brokers.
             if (!admissionControl.getScheduler(call.shard).hasFloodedQueue(call.shard))
-                host.recordRequests(call.shard, Math.max(1, call.tasks.size() + call.request.getQueueIdsCount()));
+                recordRequests(shard, Math.max(1, call.tasks.size() + call.request.getQueueIdsCount()));
             shard.handleCall(call);
         }
     }

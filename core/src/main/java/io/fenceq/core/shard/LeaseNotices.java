@@ -38,7 +38,7 @@ public final class LeaseNotices {
     /** A gateway releases the attempt of a notice that precedes its hand-out. */
     private static void runAfterHandOut(Shard shard, TaskRow task, Runnable action) {
         shard.tenure.afterCommit(() -> {
-            if (task.isHandOutPending) runAfterHandOut(shard, task, action);
+            if (task.isHandOutPending()) runAfterHandOut(shard, task, action);
             else action.run();
         });
     }

@@ -19,12 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class PendingHandOut implements CommitOutput.Recipient {
     private static final int LEASE_FRACTION_FOR_COMMIT = 4;
 
+    /** A leased task keeps a body up to this size, because releasing it would cost a cache miss. */
+    private static final int MAX_RETAINED_BODY_BYTES = 512;
+
     private final Shard shard;
     private final LeaseGrant grant;
     private final @Nullable Permit permit;
 
-    // Pinned, because a restart of the lease changes them.
+    /** In memory until this hand-out's commit is released, like every row that it has changed. */
     private final TaskRow task;
+
+    // Pinned, because a restart of the lease changes them.
     private final QueuePartition partition;
     private final QueuePartition origin;
 
@@ -56,43 +61,40 @@ final class PendingHandOut implements CommitOutput.Recipient {
         leaseMillis = task.record.leaseMillis;
         readyTimeNanos = ReadyTasks.toReadyTimeNanos(shard.storage, entry);
         leaseStartNanos = shard.context.getNanos();
-        task.isHandOutPending = true;
-        shard.storage.rows.pin(task);
+        task.handOutSequence = shard.tenure.getOpenSequence();
         shard.storage.rows.pin(partition);
         shard.storage.rows.pin(origin);
     }
 
     @Override
     public int preloadMemory() {
-        return attempt + task.preloadMemory();
+        return attempt + (hasAwaitedRestart ? 1 : 0);
     }
 
     @Override
     public void onCommitted(byte[] bytes, int offset, int length) {
         long nowNanos = shard.context.getNanos();
-        boolean isLatestAttempt = task.record.attempt == attempt;
         if (nowNanos - leaseStartNanos > leaseMillis * MILLISECOND / LEASE_FRACTION_FOR_COMMIT
-                && isLatestAttempt
+                && task.record.attempt == attempt
                 && task.getState() == TaskState.LEASED) {
             if (shard.isClosed()) {
-                task.isHandOutPending = false;
                 onAbandoned(true);
                 return;
             }
             shard.lifecycle.extendLease(task, leaseMillis);
-            shard.tenure.sealBatchIfFull();
             // Only once, because every commit of a slow store can take that long.
             if (!hasAwaitedRestart) {
                 hasAwaitedRestart = true;
                 leaseStartNanos = nowNanos;
                 shard.tenure.beginOutput().writeRawBytes(bytes, offset, length);
+                task.handOutSequence = shard.tenure.getOpenSequence();
                 shard.tenure.sendAfterCommit(this);
+                shard.tenure.sealBatchIfFull();
                 return;
             }
+            shard.tenure.sealBatchIfFull();
         }
-        if (isLatestAttempt) task.isHandOutPending = false;
-        task.releaseBodyIfLeased(taskId, attempt);
-        shard.storage.rows.unpin(task);
+        if (bodyBytes > MAX_RETAINED_BODY_BYTES) task.releaseBodyIfLeased(taskId, attempt);
         shard.storage.rows.unpin(partition);
         shard.storage.rows.unpin(origin);
         shard.context.metrics.recordLatency(Latency.DISPATCH, Math.max(0, nowNanos - readyTimeNanos));

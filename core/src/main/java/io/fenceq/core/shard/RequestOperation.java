@@ -3,6 +3,7 @@ package io.fenceq.core.shard;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.protobuf.ByteString;
+import io.fenceq.core.call.AnswerRun;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.Tenure;
@@ -84,7 +85,7 @@ public abstract class RequestOperation extends TimedOperation {
     /** Like {@link #replyAfterCommit(Response.Builder)}, without a message object. See {@link ShardCall#writeResponse}. */
     protected final void replyAfterCommit(int resultFieldNumber, Consumer<FieldWriter> resultWriter) {
         call.writeResponse(shard.tenure.beginOutput(), resultFieldNumber, resultWriter);
-        shard.tenure.sendAfterCommit(call);
+        AnswerRun.answerAfterCommit(shard.tenure, call);
     }
 
     public final void failAfterCommit(ErrorCode code, String detail) {

@@ -259,6 +259,11 @@ public final class Shard {
         }
 
         @Override
+        public void onReleased(long sequence) {
+            storage.rows.releaseCommit(sequence);
+        }
+
+        @Override
         public void onFenced() {
             close();
             listener.onFenced(Shard.this);

@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway.routing;
 
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.admission.AdmissionControl;
 import io.fenceq.core.common.FrameWriter;
@@ -16,9 +17,6 @@ import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.wire.FieldReader;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.Member;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -64,7 +62,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
 
     private final Router router;
     private final FrameWriter<GatewayFrame, GatewayFrame.Builder> writer;
-    private final Long2ObjectMap<Router.SentRequest> subrequestsById = new Long2ObjectLinkedOpenHashMap<>();
+    private final SentRequests<Router.SentRequest> subrequestsById = new SentRequests<>();
     private final EnqueueThrottle<PartitionId> throttle = new EnqueueThrottle<>(SENT_PER_ACCEPTED_TASK);
     private int silentCheckCount;
     private int idleCheckCount;
@@ -117,7 +115,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             subrequest.call.reply(refusal);
             return;
         }
-        subrequestsById.put(subrequest.request.getId(), subrequest);
+        subrequestsById.add(subrequest.request.getId(), subrequest);
         ShardRequest.Builder copy = subrequest.request.toBuilder().setIsInDoubt(subrequest.call.isInDoubt);
         if (hasReceivedFrame) copy.setDeadlineMillis(getOwnerDeadlineMillis(subrequest));
         ShardRequest request = copy.build();
@@ -131,7 +129,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
                 && throttle.isActive()
                 && !throttle.tryAcquirePermit(new PartitionId(call.route.queueId(), call.shard), getMillis()))
             return false;
-        subrequestsById.put(requestId, call);
+        subrequestsById.add(requestId, call);
         writer.appendUrgent(0);
         FieldWriter output = writer.appendEncoded(0);
         int lengthOffset = output.beginDelimitedMessage();
@@ -191,7 +189,7 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         if (hasFailed) router.failures.recordFailure(incarnation, silentCheckCount);
         router.removeLink(this, hasFailed);
         List<Router.Subrequest> subrequests = findSubrequests(request -> true);
-        subrequestsById.clear();
+        for (Router.Subrequest subrequest : subrequests) subrequestsById.remove(subrequest.request.getId());
         subrequests.forEach(router::retryUncertainSubrequest);
     }
 
@@ -257,10 +255,10 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
     /** Converts the encoded calls among the matching requests. */
     private List<Router.Subrequest> findSubrequests(Predicate<Router.SentRequest> condition) {
         List<Router.Subrequest> subrequests = new ArrayList<>();
-        for (Long2ObjectMap.Entry<Router.SentRequest> entry : Long2ObjectMaps.fastIterable(subrequestsById)) {
-            if (!condition.test(entry.getValue())) continue;
-            Router.Subrequest subrequest = entry.getValue().toSubrequest(entry.getLongKey());
-            entry.setValue(subrequest);
+        for (long id : subrequestsById.findIds(condition)) {
+            Router.Subrequest subrequest =
+                    requireNonNull(subrequestsById.remove(id)).toSubrequest(id);
+            subrequestsById.add(id, subrequest);
             subrequests.add(subrequest);
         }
         return subrequests;

@@ -8,6 +8,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
 import io.fenceq.core.shard.partition.LeaseBudget;
+import io.fenceq.core.shard.row.KeyRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ShardStorage;
@@ -89,6 +90,11 @@ public final class TaskDeadlines {
         if (!leases.add(task)) return;
         storage.rows.pin(task);
         storage.rows.pin(operations.partitions.getPartition(task));
+        KeyRow key = task.findKeyRow();
+        if (key != null && key.isLoaded()) {
+            task.leasedKey = key;
+            storage.rows.pin(key);
+        }
         task.leaseWeight = 1 + task.getRecordKibibytes();
         leaseBudget.addLease(task.record.queueId, task.leaseWeight);
         wakeBy(task.record.deadlineMillis);
@@ -96,6 +102,8 @@ public final class TaskDeadlines {
 
     public void removeLease(TaskRow task) {
         if (!leases.remove(task)) return;
+        if (task.leasedKey != null) storage.rows.unpin(task.leasedKey);
+        task.leasedKey = null;
         storage.rows.unpin(task);
         storage.rows.unpin(operations.partitions.getPartition(task));
         leaseBudget.removeLease(task.record.queueId, task.leaseWeight);
@@ -182,7 +190,7 @@ public final class TaskDeadlines {
             }
             TaskRow task = requireTask(pointer);
             if (!isWaiting() && task.record.deadlineMillis <= storage.tenure.getShardTimeMillis()) {
-                if (task.getState() == TaskState.LEASED && !task.isHandOutPending) handler.expireLease(this, task);
+                if (task.getState() == TaskState.LEASED && !task.isHandOutPending()) handler.expireLease(this, task);
                 else if (task.getState() == TaskState.DELAYED) handler.endDelay(this, task);
             }
             if (!isWaiting() && pendingExpirationCount-- == MAX_PENDING_EXPIRATIONS) deadlineTimer.scheduleWithin(0);

@@ -576,6 +576,7 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     /** Returns null if the task has no ordering key, or has not joined its order. */
     private @Nullable KeyRow findKey(TaskRow task) {
+        if (task.leasedKey != null) return task.leasedKey;
         RowDigest keyRow = task.record.keyRow;
         return keyRow != null && task.record.taskId != 0
                 ? (KeyRow) storage.rows.getLoadedRow(RowKeys.KEY, keyRow)

@@ -185,7 +185,9 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
     /** {@code task} is loaded, and has an ordering key. */
     @CanIgnoreReturnValue
     public final KeyRow requireKeyOf(TaskRow task) {
-        return requireKey(requireNonNull(task.record.keyRow));
+        if (task.leasedKey == null) return requireKey(requireNonNull(task.record.keyRow));
+        scheduler.storage.rows.pin(task.leasedKey);
+        return holdRow(task.leasedKey);
     }
 
     /** Requires the ordering keys of {@code tasks}, which are loaded. Returns whether all are in memory. */

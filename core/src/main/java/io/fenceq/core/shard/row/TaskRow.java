@@ -51,8 +51,11 @@ public final class TaskRow extends DigestRow {
     /** The gateway through which this tenure handed out the latest attempt. */
     public long gatewayId;
 
-    /** Whether the latest attempt's hand-out awaits a commit. Its lease does not expire meanwhile. */
-    public boolean isHandOutPending;
+    /** The commit that releases the latest attempt's hand-out, or 0. */
+    public long handOutSequence;
+
+    /** The row of the ordering key while the task's lease pins it, and otherwise null. */
+    public @Nullable KeyRow leasedKey;
 
     /** The attempt whose lease notice awaits a commit, or 0. */
     public int pendingNoticeAttempt;
@@ -105,6 +108,17 @@ public final class TaskRow extends DigestRow {
         return isRetired()
                 ? storage.tenure.getShardTimeMillis() < record.deadlineMillis
                 : getState() != TaskState.TASK_STATE_UNSPECIFIED;
+    }
+
+    /** Returns whether the latest attempt's hand-out awaits a commit. Its lease does not expire meanwhile. */
+    public boolean isHandOutPending() {
+        return handOutSequence > storage.tenure.getReleasedSequence();
+    }
+
+    /** Returns null if the task has no ordering key, or its row is not in memory. */
+    public @Nullable KeyRow findKeyRow() {
+        if (leasedKey != null || record.keyRow == null) return leasedKey;
+        return (KeyRow) storage.rows.findRow(RowKeys.KEY, record.keyRow);
     }
 
     public boolean hasOrderingKey() {
@@ -256,7 +270,7 @@ public final class TaskRow extends DigestRow {
 
     /** Like {@link #preloadMemory}, with all that the end of an attempt reads. */
     public int preloadWithKey() {
-        Row key = record.keyRow == null ? null : storage.rows.findRow(RowKeys.KEY, record.keyRow);
+        Row key = findKeyRow();
         return preloadMemory()
                 + (key == null ? 0 : key.preloadMemory())
                 + record.history.size()

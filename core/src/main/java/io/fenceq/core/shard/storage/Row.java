@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store row in memory, present or absent, with every decided change applied.
  *
- * <p>Invariant: a row is pinned while it is being read, and from a change until that change's commit is confirmed. So
+ * <p>Invariant: a row is pinned while it is being read, and from a change until that change's commit is released. So
  * the store is current for every row that is not in memory, and no read can be overtaken by a write to its row.
  */
 public abstract class Row implements ShardReader.ValueCallback {

@@ -8,6 +8,7 @@ import io.fenceq.core.environment.Preloader;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.store.Mutations;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowCache {
     private static final int EXPECTED_ROW_BYTES = 128;
 
+    /** Rows that each have one pin until the commit {@code sequence} is released. */
+    private record WrittenRows(long sequence, List<Row> rows) {}
+
     private final ShardStorage storage;
     private final CacheBudget budget;
     private final RowTable tasks;
@@ -28,6 +32,9 @@ public final class RowCache {
 
     private final List<Row> uncountedRows = new ArrayList<>();
     private List<Row> changedRows = new ArrayList<>();
+    /** In the order of their commits. The last belongs to the latest sealed batch that changed a row, until that is released. */
+    private final ArrayDeque<WrittenRows> writtenRows = new ArrayDeque<>();
+
     private boolean isClosed;
 
     RowCache(ShardStorage storage, CacheBudget budget) {
@@ -101,6 +108,9 @@ public final class RowCache {
             // Only its read pins the row.
             row.cancelLoad.run();
             evict(row);
+        } else if (row.pinCount == 0 && row.writeSequence > storage.tenure.getReleasedSequence()) {
+            row.pinCount++;
+            writtenRows.getLast().rows.add(row);
         } else if (row.pinCount == 0) {
             if (row.isCacheable()) budget.add(row);
             else evict(row);
@@ -121,15 +131,14 @@ public final class RowCache {
         row.writeSequence = storage.tenure.getOpenSequence();
         row.countedBytes = 0;
         pin(row);
-        if (changedRows.isEmpty()) {
-            List<Row> batchRows = changedRows;
-            storage.tenure.afterCommit(() -> unpinRows(batchRows));
-        }
         changedRows.add(row);
         storage.tenure.requestCommit(EXPECTED_ROW_BYTES);
     }
 
-    private void unpinRows(List<Row> rows) {
+    /** Unpins the rows that awaited the commit {@code sequence}. */
+    public void releaseCommit(long sequence) {
+        if (writtenRows.isEmpty() || writtenRows.element().sequence > sequence) return;
+        List<Row> rows = writtenRows.remove().rows;
         for (int index = 0; index < rows.size(); index++) {
             Preloader.preloadChunk(rows, index);
             unpin(rows.get(index));
@@ -154,7 +163,15 @@ public final class RowCache {
         for (Row row : uncountedRows) row.isUncounted = false;
         uncountedRows.clear();
         if (changedRows.isEmpty()) return;
-        for (Row row : changedRows) row.encodeChanges(mutations);
+        List<Row> rows = new ArrayList<>(changedRows.size());
+        writtenRows.add(new WrittenRows(storage.tenure.getOpenSequence(), rows));
+        for (int index = 0; index < changedRows.size(); index++) {
+            Row row = changedRows.get(index);
+            row.encodeChanges(mutations);
+            // A leased task and its key mostly stay pinned beyond the commit, which then need not visit them.
+            if (row.pinCount > 1 && row instanceof DigestRow) row.pinCount--;
+            else rows.add(row);
+        }
         changedRows = new ArrayList<>(changedRows.size());
     }
 

@@ -1,0 +1,85 @@
+package io.fenceq.core.call;
+
+import io.fenceq.core.lease.CommitOutput;
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.proto.ShardResponse.Rejection;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive responses in one commit's output that share their gateway and listeners. It replaces their calls, so that the
+ * commit releases them with one copy, and reads no object per call. See journal/commit-release.md.
+ */
+public final class AnswerRun implements CommitOutput.Recipient {
+    private final ShardCall.Responder responder;
+    private final long tenureEpoch;
+    private final long historyId;
+    private final ShardCall.@Nullable Listener shardListener;
+    private final CallTotals totals = new CallTotals();
+    private final LongArrayList callIds = new LongArrayList(1);
+    /** That of every enqueue in this run. */
+    private ShardCall.@Nullable Listener admissionListener;
+
+    private AnswerRun(ShardCall call) {
+        responder = call.responder;
+        tenureEpoch = call.tenureEpoch;
+        historyId = call.historyId;
+        shardListener = call.shardListener;
+        addCall(call);
+    }
+
+    /** Answers {@code call} with what has been written since {@link Tenure#beginOutput}, once that is committed. */
+    public static void answerAfterCommit(Tenure tenure, ShardCall call) {
+        if (tenure.findLastRecipient() instanceof AnswerRun run && run.accepts(call)) {
+            run.addCall(call);
+            tenure.extendLastMessage();
+        } else {
+            tenure.sendAfterCommit(new AnswerRun(call));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each is one connection, shard or start time.
+    private boolean accepts(ShardCall call) {
+        return call.responder == responder
+                && call.historyId == historyId
+                && call.shardListener == shardListener
+                && (!call.isEnqueue() || totals.enqueueCallCount == 0 || call.admissionListener == admissionListener);
+    }
+
+    private void addCall(ShardCall call) {
+        call.markAnswered();
+        if (call.isEnqueue()) admissionListener = call.admissionListener;
+        totals.addCall(call);
+        callIds.add(call.id);
+    }
+
+    @Override
+    public int preloadMemory() {
+        return totals.receiptCount;
+    }
+
+    @Override
+    public void onCommitted(byte[] bytes, int offset, int length) {
+        notifyListeners(true);
+        responder.sendEncodedResponses(bytes, offset, length);
+    }
+
+    @Override
+    public void onAbandoned(boolean wasSent) {
+        notifyListeners(false);
+        for (int index = 0; index < callIds.size(); index++) {
+            responder.sendResponse(ShardResponse.newBuilder()
+                    .setRejection(wasSent ? Rejection.IN_DOUBT : Rejection.NOT_OWNER)
+                    .setId(callIds.getLong(index))
+                    .setTenureEpoch(tenureEpoch)
+                    .setHistoryId(historyId)
+                    .build());
+        }
+    }
+
+    private void notifyListeners(boolean isSuccessful) {
+        if (shardListener != null) shardListener.onAnswered(totals, isSuccessful);
+        if (admissionListener != null) admissionListener.onAnswered(totals, isSuccessful);
+    }
+}

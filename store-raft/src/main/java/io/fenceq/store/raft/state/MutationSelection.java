@@ -14,6 +14,7 @@ final class MutationSelection {
     private final MutationBuffer buffer;
     private final int[] chunkIndexes = new int[PREFETCH_COUNT];
     private final long[] chunkHashes = new long[PREFETCH_COUNT];
+    private final StoredKeyFilter[] chunkFilters = new StoredKeyFilter[PREFETCH_COUNT];
 
     private final IntList archivedPuts = new IntList();
 
@@ -92,17 +93,21 @@ final class MutationSelection {
             chunkLength += buffer.isLastVersion(endIndex, versionLimit) ? 1 : 0;
         }
         buffer.prefetchMutations(chunkIndexes, 0, chunkLength);
-        for (int i = 0; i < chunkLength; i++) chunkHashes[i] = buffer.hashKey(chunkIndexes[i]);
+        for (int i = 0; i < chunkLength; i++) {
+            chunkHashes[i] = buffer.hashKey(chunkIndexes[i]);
+            chunkFilters[i] = getFilter(chunkIndexes[i]);
+        }
         int sum = 0;
-        for (int i = 0; i < chunkLength; i++) sum += getFilter(chunkIndexes[i]).prefetchKey(chunkHashes[i]);
+        for (int i = 0; i < chunkLength; i++) sum += chunkFilters[i].prefetchKey(chunkHashes[i]);
         Prefetches.consumeSum(sum);
-        for (int i = 0; i < chunkLength; i++) addMutation(chunkIndexes[i], chunkHashes[i]);
+        for (int i = 0; i < chunkLength; i++) addMutation(chunkIndexes[i], chunkHashes[i], chunkFilters[i]);
         return endIndex;
     }
 
-    private void addMutation(int index, long hash) {
-        if (buffer.isArchivedPut(index)) archivedPuts.add(index);
-        if (isTombstone(index) && !getFilter(index).mayContain(hash)) return;
+    private void addMutation(int index, long hash, StoredKeyFilter filter) {
+        boolean isArchived = buffer.isArchivedPut(index);
+        if (isArchived) archivedPuts.add(index);
+        if ((isArchived || buffer.isDelete(index)) && !filter.mayContain(hash)) return;
         if (count == indexes.length) {
             indexes = Arrays.copyOf(indexes, 2 * count);
             hashes = Arrays.copyOf(hashes, 2 * count);

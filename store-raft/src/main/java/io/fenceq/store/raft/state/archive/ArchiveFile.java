@@ -4,9 +4,13 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable file of blocks, each followed by its CRC-32C. The last block is a footer, and its length ends the file. */
 abstract class ArchiveFile implements BlockReader {
@@ -20,10 +24,12 @@ abstract class ArchiveFile implements BlockReader {
     final long fingerprint;
 
     private final FileChannel channel;
+    private final @Nullable Object fileKey;
 
     ArchiveFile(Path path) throws IOException {
         this.path = path;
         channel = FileChannel.open(path, StandardOpenOption.READ);
+        fileKey = readFileKey(path);
         sizeBytes = channel.size();
         int length = (int) Math.min(sizeBytes, FINGERPRINT_BYTES);
         fingerprint = Hashing.farmHashFingerprint64()
@@ -60,6 +66,12 @@ abstract class ArchiveFile implements BlockReader {
         return content.limit(length);
     }
 
+    /** Throws unless {@link #path} still names the open file. The blocks of another would pass their checksums. */
+    final void checkPath() throws IOException {
+        if (!Objects.equals(fileKey, readFileKey(path)))
+            throw new IOException(path + " has been replaced by another file");
+    }
+
     final void close() throws IOException {
         channel.close();
     }
@@ -68,6 +80,10 @@ abstract class ArchiveFile implements BlockReader {
         var checksum = new CRC32C();
         checksum.update(bytes, 0, length);
         return (int) checksum.getValue();
+    }
+
+    private static @Nullable Object readFileKey(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 
     private ByteBuffer readBytes(long offset, int length) throws IOException {

@@ -7,7 +7,7 @@ import java.nio.file.StandardOpenOption;
 
 /** Reads the blocks of a file in large transfers. It suits a caller that reads all of them in ascending order. */
 final class ReadAhead implements BlockReader, Closeable {
-    private static final int MAX_WINDOW_BYTES = 512 << 10;
+    private static final int MAX_WINDOW_BYTES = 256 << 10;
 
     private final ArchiveFile source;
     private final DirectFile file;
@@ -17,6 +17,7 @@ final class ReadAhead implements BlockReader, Closeable {
 
     ReadAhead(ArchiveFile source) throws IOException {
         this.source = source;
+        source.checkPath();
         int windowBytes = (int) Math.min(MAX_WINDOW_BYTES, DirectFile.alignUp(source.sizeBytes));
         file = new DirectFile(source.path, StandardOpenOption.READ, windowBytes);
     }

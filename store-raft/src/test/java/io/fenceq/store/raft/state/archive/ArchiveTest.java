@@ -15,8 +15,11 @@ import io.fenceq.store.Mutations;
 import io.fenceq.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -339,6 +342,33 @@ final class ArchiveTest implements Archive.Host, ArchiveMaintenance.Tasks {
 
         IOException failure = assertThrows(IOException.class, () -> Archive.verifyFile(file));
         assertTrue(failure.getMessage().contains(fileName + " is corrupt"), failure.getMessage());
+    }
+
+    @Test
+    void refusesToMergeAnIndexRunThatWasReplacedWhileOpen() throws IOException {
+        for (int row = 0; row < MergePolicy.SEGMENTS_PER_MERGE; row++)
+            writeRows(row, 1, unused -> WEEK_MILLIS, "value");
+        Files.copy(directory.resolve("4.index"), directory.resolve("2.index"), StandardCopyOption.REPLACE_EXISTING);
+
+        IOException failure = assertThrows(IOException.class, () -> runMaintenance(1 << 20));
+        assertTrue(failure.getMessage().contains("2.index has been replaced"), failure.getMessage());
+    }
+
+    @Test
+    void writesTheSameFileOnAFileSystemWithoutDirectAccess(@TempDir Path otherDirectory) throws IOException {
+        byte[] block = new byte[700_001];
+        new Random(1).nextBytes(block);
+        try (FileSystem zip = FileSystems.newFileSystem(otherDirectory.resolve("zip"), Map.of("create", "true"))) {
+            List<Path> paths = List.of(otherDirectory.resolve("file"), zip.getPath("file"));
+            for (Path path : paths) {
+                try (var writer = new BlockWriter(path, () -> {})) {
+                    for (int i = 0; i < 3; i++) writer.writeBlock(block, block.length);
+                    writer.finishFile(ByteBuffer.allocate(Long.BYTES).putLong(1));
+                }
+            }
+            assertEquals(3 * (block.length + 4) + 16, Files.size(paths.get(0)));
+            assertEquals(-1, Files.mismatch(paths.get(0), paths.get(1)));
+        }
     }
 
     @Override

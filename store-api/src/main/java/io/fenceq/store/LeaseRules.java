@@ -21,19 +21,21 @@ public final class LeaseRules {
     }
 
     public static Decision decideWrite(LeaseRecord lease, WriteOperation operation) {
+        if (Seals.isSealed(lease) && !isDropOf(lease, operation))
+            return new Decision(new WriteResult.Fenced(lease), lease, false);
         return operation instanceof WriteOperation.Commit commit
                 ? decideCommit(lease, commit)
                 : decideAcquire(lease, (WriteOperation.AcquireLease) operation);
     }
 
     public static ReadDecision decideRead(LeaseRecord lease, ReadOperation operation) {
-        if (lease.tenureEpoch() > operation.tenureEpoch()) return ReadDecision.FENCED;
+        if (lease.tenureEpoch() > operation.tenureEpoch() || Seals.isSealed(lease)) return ReadDecision.FENCED;
         return lease.lastSequence() < operation.minSequence() ? ReadDecision.NOT_APPLIED : ReadDecision.SERVE;
     }
 
     /** Returns whether a row is absent in a shard whose committed time is {@code shardTimeMillis}. */
     public static boolean isExpired(long expiresAtMillis, long shardTimeMillis) {
-        return expiresAtMillis <= shardTimeMillis && expiresAtMillis != Mutations.NEVER_EXPIRES;
+        return expiresAtMillis <= shardTimeMillis;
     }
 
     private static Decision decideAcquire(LeaseRecord lease, WriteOperation.AcquireLease acquire) {
@@ -44,9 +46,9 @@ public final class LeaseRules {
                     tenureEpoch,
                     acquire.owner(),
                     acquire.ownerName(),
-                    acquire.viewVersion(),
+                    Seals.isSealed(lease) ? lease.viewVersion() : acquire.viewVersion(),
                     lease.lastSequence(),
-                    lease.shardTimeMillis());
+                    isDropOf(lease, acquire) ? Seals.DROPPED_TIME_MILLIS : lease.shardTimeMillis());
             return new Decision(new WriteResult.Acquired(acquired), acquired, false);
         }
         boolean isRepeat = isOwner(lease, acquire.owner()) && lease.tenureEpoch() == tenureEpoch;
@@ -72,6 +74,13 @@ public final class LeaseRules {
                 ? new WriteResult.SequenceGap(updated.lastSequence())
                 : new WriteResult.Committed(updated.lastSequence());
         return new Decision(result, updated, isNext);
+    }
+
+    private static boolean isDropOf(LeaseRecord lease, WriteOperation operation) {
+        return operation instanceof WriteOperation.AcquireLease acquire
+                && acquire.ownerName().equals(Seals.DROP_NAME)
+                && acquire.expectedEpoch() == lease.epoch()
+                && !Seals.isDropped(lease);
     }
 
     /** A shard that was never acquired has no owner, whatever ID the caller presents. */

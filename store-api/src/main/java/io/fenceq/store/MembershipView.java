@@ -1,15 +1,22 @@
 package io.fenceq.store;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 
 /**
  * The live brokers, sorted by name.
  *
  * @param version positive; increases with every change, also across store leaders and restarts. Equal versions have
- *     equal members.
+ *     equal members and layouts.
+ * @param layout null while the store has the layout with which it was created
  */
-public record MembershipView(long version, List<Member> members) {
+public record MembershipView(long version, List<Member> members, @Nullable StoreLayout layout) {
     private static final int MEMBERS_PER_INTERVAL = 512;
+
+    public MembershipView(long version, List<Member> members) {
+        this(version, members, null);
+    }
 
     /**
      * Returns the factor for the heartbeat interval and the timeouts that depend on it. It bounds the heartbeats per

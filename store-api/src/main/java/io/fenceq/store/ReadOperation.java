@@ -15,6 +15,12 @@ public sealed interface ReadOperation {
 
     long minSequence();
 
+    default ReadOperation withSlot(int slot) {
+        return this instanceof Scan scan
+                ? new Scan(slot, tenureEpoch(), minSequence(), scan.fromKey, scan.toKey, scan.maxRows, scan.maxBytes)
+                : new Get(slot, tenureEpoch(), minSequence(), ((Get) this).keys);
+    }
+
     record Get(int shard, long tenureEpoch, long minSequence, List<byte[]> keys) implements ReadOperation {}
 
     /**

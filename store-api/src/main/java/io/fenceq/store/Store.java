@@ -21,7 +21,11 @@ public interface Store extends AutoCloseable {
     /** A hint for speed only: keys whose first byte is at least this value are very numerous and long-lived. */
     int FIRST_RETAINED_KEY_BYTE = 0xC0;
 
+    /** Returns the layout that was found when connecting, or the last one of {@link #adoptLayout}. Any thread may call it. */
     StoreLayout getLayout();
+
+    /** Connects to the replica sets of {@code layout}. Requests for the groups of other sets end without a definite result. */
+    default void adoptLayout(StoreLayout layout) {}
 
     /**
      * Applies {@code operations}, which all belong to shards of {@code group}, in list order and each atomically. Calls

@@ -1,8 +1,15 @@
 package io.fenceq.store;
 
-/** A conditional write to one shard. */
+/** A conditional write to one shard, which it names by the slot of its {@link ShardLocation}. After a {@link Seals seal}, it is fenced. */
 public sealed interface WriteOperation {
     int shard();
+
+    default WriteOperation withSlot(int slot) {
+        if (this instanceof Commit commit)
+            return new Commit(slot, commit.owner, commit.epoch, commit.sequence, commit.shardTimeMillis, commit.mutations);
+        var acquire = (AcquireLease) this;
+        return new AcquireLease(slot, acquire.owner, acquire.expectedEpoch, acquire.ownerName, acquire.viewVersion);
+    }
 
     /** Returns an acquisition with an impossible epoch, which changes nothing. Its result is Fenced, with the lease. */
     static WriteOperation createLeaseProbe(int shard) {

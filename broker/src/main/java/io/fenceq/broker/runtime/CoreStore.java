@@ -29,6 +29,11 @@ final class CoreStore implements Store {
     }
 
     @Override
+    public void adoptLayout(StoreLayout layout) {
+        store.adoptLayout(layout);
+    }
+
+    @Override
     public void write(int group, List<WriteOperation> operations, Consumer<List<WriteResult>> callback) {
         store.write(group, operations, wrapCallback(callback));
     }

@@ -1,6 +1,12 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.store.StoreLayout;
+import java.util.Comparator;
+
 import com.google.common.primitives.Ints;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.stream.CommitPage;
@@ -118,15 +124,7 @@ final class BackupFollower {
 
     /** Reads one page of commits of each group, and returns whether any has more. */
     boolean readCommits() throws IOException, InterruptedException {
-        return runOrRestart(() -> {
-            boolean hasMore = false;
-            for (var position : Map.copyOf(state.positionsByGroup).entrySet()) {
-                CommitPage page = stream.readCommits(position.getValue(), ShardStream.END_OF_LOG);
-                addCommits(position.getKey(), page);
-                hasMore |= page.hasMore();
-            }
-            return hasMore;
-        });
+        return runOrRestart(() -> state.shards.readNextPages(stream, this::addCommits));
     }
 
     /** Ends the segment with a cut. Returns false, and does not end it, without a complete base or if the store gives no cut now. */
@@ -137,8 +135,7 @@ final class BackupFollower {
         if (positions.isEmpty()) return false;
         var cut = new SegmentHeader.Cut(start, Instant.ofEpochMilli(clock.millis() + 1));
         return runOrRestart(() -> {
-            for (int group : List.copyOf(state.positionsByGroup.keySet()))
-                readCommitsThrough(group, positions.orElseThrow().get(group));
+            if (!state.shards.readThroughCut(stream, positions.orElseThrow(), this::addCommits)) return false;
             writeSegment(cut);
             finishCut(cut);
             return true;
@@ -195,7 +192,7 @@ final class BackupFollower {
         records.clear();
         recordBytes = 0;
         completeBaseNumber = 0;
-        state.positionsByGroup.clear();
+        state.shards.entries.clear();
         state.lastGapMillis = clock.millis();
         startBase();
         // This segment has no base, which shows the gap to readers.
@@ -212,47 +209,67 @@ final class BackupFollower {
     }
 
     private boolean readRows() throws IOException, InterruptedException {
-        int shard = state.nextShard;
-        if (state.cursor.length > 0) addPage(shard, stream.readRows(shard, state.cursor, getLogIndex(shard)));
-        else readFirstPages();
+        if (state.cursor.length > 0 || !readFirstPages()) readNextPage();
         return true;
     }
 
-    /** Reads several shards at once while they are small, because a distant follower would take minutes for one round trip each. */
-    private void readFirstPages() throws IOException, InterruptedException {
-        Map<Integer, List<Integer>> shardsByGroup = IntStream.range(
+    /**
+     * Reads several shards at once while they are small, because a distant follower would take minutes for one round trip each. Returns
+     * whether it has added a page.
+     */
+    private boolean readFirstPages() throws IOException, InterruptedException {
+        StoreLayout layout = stream.readLayout();
+        Map<Integer, List<ShardLocation>> locationsByGroup = IntStream.range(
                         state.nextShard, Math.min(shardCount, state.nextShard + shardsPerRead))
-                .boxed()
-                .collect(Collectors.groupingBy(stream.getLayout()::getGroup));
-        NavigableMap<Integer, RowPage> pagesByShard = new TreeMap<>();
-        for (List<Integer> shards : shardsByGroup.values()) {
-            List<RowPage> pages = stream.readFirstPages(shards, getLogIndex(shards.get(0)));
-            for (int index = 0; index < pages.size(); index++) pagesByShard.put(shards.get(index), pages.get(index));
+                .mapToObj(shard -> locateShard(shard, layout))
+                .collect(Collectors.groupingBy(ShardLocation::group));
+        NavigableMap<ShardLocation, RowPage> pagesByLocation =
+                new TreeMap<>(Comparator.comparingInt(location -> location.slot() % shardCount));
+        for (List<ShardLocation> locations : locationsByGroup.values()) {
+            List<RowPage> pages = stream.readFirstPages(locations, state.shards.getLastIndex(locations.get(0).group()));
+            for (int index = 0; index < pages.size(); index++) pagesByLocation.put(locations.get(index), pages.get(index));
         }
-        long byteCount = pagesByShard.values().stream()
+        long byteCount = pagesByLocation.values().stream()
                 .mapToLong(page -> page.rows().getByteCount())
                 .sum();
         boolean areSmall = byteCount < ShardStream.PAGE_BYTES
-                && pagesByShard.values().stream().allMatch(RowPage::isLast);
+                && pagesByLocation.values().stream().allMatch(RowPage::isLast);
         shardsPerRead = Ints.constrainToRange(areSmall ? 2 * shardsPerRead : shardsPerRead / 2, 1, MAX_SHARDS_PER_READ);
-        for (Map.Entry<Integer, RowPage> page : pagesByShard.entrySet()) {
+        boolean hasAddedPage = false;
+        for (Map.Entry<ShardLocation, RowPage> page : pagesByLocation.entrySet()) {
             // An earlier shard has further pages, or has a page of a later state.
-            if (page.getKey() != state.nextShard || page.getValue().log().index() < getLogIndex(page.getKey())) return;
-            addPage(page.getKey(), page.getValue());
+            if (page.getKey().slot() % shardCount != state.nextShard || !addPage(page.getKey(), page.getValue())) break;
+            hasAddedPage = true;
+        }
+        return hasAddedPage;
+    }
+
+    /** Reads the page at the cursor from wherever the shard is now. */
+    private void readNextPage() throws IOException, InterruptedException {
+        int shard = state.nextShard;
+        ShardLocation location = locateShard(shard, stream.getLayout());
+        long minIndex = 0;
+        while (true) {
+            minIndex = Math.max(minIndex, state.shards.getLastIndex(location.group()));
+            RowPage page = stream.readRows(location, state.cursor, minIndex);
+            if (addPage(location, page)) return;
+            ShardLocation followed = state.shards.findLocation(shard, shardCount);
+            location = followed != null ? followed : Seals.findTarget(page.lease());
+            if (location == null) throw new IOException("a recovery has dropped the copy of shard " + shard);
+            minIndex = stream.readEndPosition(location.group()).index();
         }
     }
 
-    private long getLogIndex(int shard) {
-        StreamPosition position = state.positionsByGroup.get(stream.getLayout().getGroup(shard));
-        return position == null ? 0 : position.log().index();
+    private ShardLocation locateShard(int shard, StoreLayout layout) {
+        return Objects.requireNonNullElse(state.shards.findLocation(shard, shardCount), layout.getLocation(shard));
     }
 
-    private void addPage(int shard, RowPage page) throws IOException, InterruptedException {
-        int group = stream.getLayout().getGroup(shard);
-        StreamPosition known = state.positionsByGroup.get(group);
-        StreamPosition position =
-                known == null ? new StreamPosition(page.log(), Map.of()) : readCommitsThrough(group, page.log());
-        state.positionsByGroup.put(group, position.addShard(shard, page));
+    /** Adds the commits before {@code page}, and then the page unless it is outdated. Returns whether it has added the page. */
+    private boolean addPage(ShardLocation location, RowPage page) throws IOException, InterruptedException {
+        if (page.log().index() < state.shards.getLastIndex(location.group())) return false;
+        state.shards.readThrough(stream, location.group(), page.log(), this::addCommits);
+        int shard = state.nextShard;
+        if (!state.shards.addShard(location, page, state.shards.findLocation(shard, shardCount))) return false;
         state.rowBytes += addRecord(shard, page.rows());
         state.cursor = page.nextCursor();
         if (page.isLast()) state.nextShard++;
@@ -262,17 +279,12 @@ final class BackupFollower {
                     + " bytes of rows.");
         }
         writeSegmentIfFull();
+        return true;
     }
 
-    private StreamPosition readCommitsThrough(int group, LogPosition end) throws IOException, InterruptedException {
-        return stream.readCommitsThrough(
-                Objects.requireNonNull(state.positionsByGroup.get(group)), end, page -> addCommits(group, page));
-    }
-
-    private void addCommits(int group, CommitPage page) {
-        for (WriteOperation.Commit commit : page.commits())
-            state.commitBytes += addRecord(commit.shard(), commit.mutations());
-        state.positionsByGroup.put(group, page.end());
+    private void addCommits(List<WriteOperation.Commit> commits) {
+        for (WriteOperation.Commit commit : commits)
+            state.commitBytes += addRecord(commit.shard() % shardCount, commit.mutations());
         writeSegmentIfFull();
     }
 
@@ -333,8 +345,8 @@ final class BackupFollower {
     private void retainCommits() {
         long readerId =
                 Long.MIN_VALUE | directory.path().toAbsolutePath().normalize().hashCode();
-        state.positionsByGroup.forEach((group, position) ->
-                stream.retainCommits(readerId, group, position.log().index()));
+        for (int group : state.shards.listGroups())
+            stream.retainCommits(readerId, group, state.shards.listEntries(group).get(0).getIndex());
     }
 
     private void publishStatus() {

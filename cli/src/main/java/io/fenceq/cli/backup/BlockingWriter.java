@@ -1,5 +1,12 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.store.RetryingSlotStore;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.SlotStore;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
@@ -26,22 +33,25 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Calls a {@link Store} from a command's own thread, and repeats each request until its result is definite. */
+/** Calls a {@link Store} from a command's own thread, and repeats each request until its result is definite. Operations name shards, which must not move meanwhile. */
 public final class BlockingWriter implements AutoCloseable {
-    private static final long TIMEOUT_SECONDS = 60;
-    private static final long RETRY_INTERVAL_MILLIS = 100;
-
     private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-restore");
     private final Store store;
+    private final SlotStore slots;
 
     public BlockingWriter(Function<EventLoop, CompletableFuture<Store>> connector)
             throws IOException, InterruptedException {
         try {
-            store = awaitResult(connector.apply(eventLoop));
+            store = RetryingSlotStore.awaitResult(connector.apply(eventLoop));
+            slots = new RetryingSlotStore(store, eventLoop);
         } catch (IOException | InterruptedException | RuntimeException e) {
             EventLoops.stopEventLoop(eventLoop);
             throw e;
         }
+    }
+
+    public SlotStore getSlotStore() {
+        return slots;
     }
 
     public StoreLayout getLayout() {
@@ -70,58 +80,36 @@ public final class BlockingWriter implements AutoCloseable {
 
     /** Returns one definite result per operation. Repeating an operation is safe. */
     List<WriteResult> writeOperations(List<WriteOperation> operations) throws IOException, InterruptedException {
-        return sendOperations(operations, WriteOperation::shard, store::write, WriteResult.UNKNOWN);
+        return sendOperations(operations, WriteOperation::shard, WriteOperation::withSlot, slots::write);
     }
 
     /** Returns one definite result per operation. */
     List<ReadResult> readOperations(List<ReadOperation> operations) throws IOException, InterruptedException {
-        return sendOperations(operations, ReadOperation::shard, store::read, ReadResult.UNAVAILABLE);
+        return sendOperations(operations, ReadOperation::shard, ReadOperation::withSlot, slots::read);
     }
 
     private interface StoreMethod<O, R> {
-        void sendRequest(int group, List<O> operations, Consumer<List<R>> callback);
+        List<R> sendRequest(int group, List<O> operations) throws IOException, InterruptedException;
     }
 
     private <O, R> List<R> sendOperations(
-            List<O> operations, ToIntFunction<O> getShard, StoreMethod<O, R> method, R indefiniteResult)
+            List<O> operations, ToIntFunction<O> getShard, BiFunction<O, Integer, O> withSlot, StoreMethod<O, R> method)
             throws IOException, InterruptedException {
+        List<ShardLocation> locations = operations.stream()
+                .map(operation -> getLayout().getLocation(getShard.applyAsInt(operation)))
+                .toList();
         Map<Integer, List<Integer>> indexesByGroup = IntStream.range(0, operations.size())
                 .boxed()
-                .collect(Collectors.groupingBy(
-                        index -> getLayout().getGroup(getShard.applyAsInt(operations.get(index)))));
-        List<R> results = new ArrayList<>(Collections.nCopies(operations.size(), indefiniteResult));
+                .collect(Collectors.groupingBy(index -> locations.get(index).group()));
+        SortedMap<Integer, R> resultsByIndex = new TreeMap<>();
         for (Map.Entry<Integer, List<Integer>> group : indexesByGroup.entrySet()) {
             List<Integer> indexes = group.getValue();
-            List<O> request = indexes.stream().map(operations::get).toList();
-            long deadlineNanos = System.nanoTime() + SECONDS.toNanos(TIMEOUT_SECONDS);
-            while (true) {
-                CompletableFuture<List<R>> attempt = new CompletableFuture<>();
-                eventLoop.execute(() -> method.sendRequest(group.getKey(), request, attempt::complete));
-                List<R> groupResults = awaitResult(attempt);
-                if (!groupResults.contains(indefiniteResult)) {
-                    for (int i = 0; i < indexes.size(); i++) results.set(indexes.get(i), groupResults.get(i));
-                    break;
-                }
-                if (System.nanoTime() - deadlineNanos > 0) throw createTimeoutError();
-                Thread.sleep(RETRY_INTERVAL_MILLIS);
-            }
+            List<O> request = indexes.stream()
+                    .map(index -> withSlot.apply(operations.get(index), locations.get(index).slot()))
+                    .toList();
+            List<R> results = method.sendRequest(group.getKey(), request);
+            for (int i = 0; i < indexes.size(); i++) resultsByIndex.put(indexes.get(i), results.get(i));
         }
-        return results;
-    }
-
-    private static <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
-        try {
-            return future.get(TIMEOUT_SECONDS, SECONDS);
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof IOException cause) throw cause;
-            throw new IOException(Throwables.getRootCause(e).getMessage(), e);
-        } catch (TimeoutException e) {
-            future.cancel(false);
-            throw createTimeoutError();
-        }
-    }
-
-    private static IOException createTimeoutError() {
-        return new IOException("the store did not answer within " + TIMEOUT_SECONDS + " s");
+        return List.copyOf(resultsByIndex.values());
     }
 }

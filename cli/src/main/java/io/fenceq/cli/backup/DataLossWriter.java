@@ -35,12 +35,6 @@ public final class DataLossWriter {
 
     private DataLossWriter() {}
 
-    /** Every node of the replica set must hold the recovery lock. */
-    public static void markShards(ClusterDescription cluster, TransportSecurity security)
-            throws IOException, InterruptedException {
-        markShards(createConnector(cluster, security), selectShards(cluster));
-    }
-
     public static void markShards(Function<EventLoop, CompletableFuture<Store>> connector, IntPredicate isShardAffected)
             throws IOException, InterruptedException {
         try (var writer = new BlockingWriter(connector)) {
@@ -60,11 +54,6 @@ public final class DataLossWriter {
         }
     }
 
-    public static boolean isMarkedAndUnused(ClusterDescription cluster, TransportSecurity security)
-            throws IOException, InterruptedException {
-        return isMarkedAndUnused(createConnector(cluster, security), selectShards(cluster));
-    }
-
     /** Returns whether the last write of each affected shard is a marker. */
     public static boolean isMarkedAndUnused(
             Function<EventLoop, CompletableFuture<Store>> connector, IntPredicate isShardAffected)
@@ -78,7 +67,7 @@ public final class DataLossWriter {
     }
 
     /** Returns the epoch of the current time. Throws unless that is above {@code storedEpoch}. */
-    static long deriveEpochAbove(long storedEpoch) throws IOException {
+    public static long deriveEpochAbove(long storedEpoch) throws IOException {
         long epoch = LeaseRecord.deriveEpochFromClock(System.currentTimeMillis());
         if (epoch <= storedEpoch) {
             throw new IOException("the clock gives epoch=" + epoch + ", which is not above the stored " + storedEpoch
@@ -88,18 +77,8 @@ public final class DataLossWriter {
     }
 
     /** Returns an ID for a history or an owner. */
-    static long createRandomId() {
+    public static long createRandomId() {
         return new SecureRandom().nextLong(1, Long.MAX_VALUE);
-    }
-
-    private static Function<EventLoop, CompletableFuture<Store>> createConnector(
-            ClusterDescription cluster, TransportSecurity security) {
-        return eventLoop -> RaftStoreClient.connectForRecovery(eventLoop, security, cluster);
-    }
-
-    private static IntPredicate selectShards(ClusterDescription cluster) {
-        return shard ->
-                cluster.replicaSet().getSetIndex(shard) == cluster.replicaSet().index();
     }
 
     private static int[] listShards(BlockingWriter writer, IntPredicate isShardAffected) {

@@ -17,7 +17,7 @@ final class FollowerState {
     final long clusterId;
 
     /** Has the shards of which a page of rows has been read since the last gap. */
-    final SortedMap<Integer, StreamPosition> positionsByGroup = new TreeMap<>();
+    final FollowedShards shards = new FollowedShards();
 
     /** When the follower last lost its positions, in Unix milliseconds, or 0. */
     long lastGapMillis;
@@ -43,19 +43,14 @@ final class FollowerState {
         commitBytes = 0;
     }
 
-    SortedMap<Integer, LeaseRecord> collectLeases() {
-        SortedMap<Integer, LeaseRecord> leasesByShard = new TreeMap<>();
-        positionsByGroup.values().forEach(position -> leasesByShard.putAll(position.leasesByShard()));
-        return leasesByShard;
-    }
-
     byte[] encode() {
         ByteBuf output = Unpooled.buffer().writeLong(clusterId).writeLong(lastGapMillis);
         output.writeLong(baseNumber).writeLong(baseStartMillis).writeInt(nextShard);
         output.writeInt(cursor.length).writeBytes(cursor).writeLong(rowBytes).writeLong(commitBytes);
-        positionsByGroup.forEach((group, position) -> {
+        shards.entries.forEach(entry -> {
+            StreamPosition position = entry.position();
             LogPosition log = position.log();
-            output.writeInt(group).writeLong(log.logId()).writeLong(log.term()).writeLong(log.index());
+            output.writeInt(entry.group()).writeLong(log.logId()).writeLong(log.term()).writeLong(log.index());
             output.writeInt(position.leasesByShard().size());
             new TreeMap<>(position.leasesByShard())
                     .forEach((shard, lease) -> WriteCodec.encodeLease(lease, output.writeInt(shard)));
@@ -79,7 +74,7 @@ final class FollowerState {
             Map<Integer, LeaseRecord> leasesByShard = new HashMap<>();
             for (int count = input.readInt(); count > 0; count--)
                 leasesByShard.put(input.readInt(), WriteCodec.decodeLease(input));
-            state.positionsByGroup.put(group, new StreamPosition(log, leasesByShard));
+            state.shards.entries.add(new FollowedShards.Entry(group, new StreamPosition(log, leasesByShard)));
         }
         return state;
     }

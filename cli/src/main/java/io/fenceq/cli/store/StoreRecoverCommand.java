@@ -49,6 +49,13 @@ final class StoreRecoverCommand implements Callable<Integer> {
             description = "All replicas. They must be running, the lost ones with empty directories or copies.")
     List<String> addresses = List.of();
 
+    @Option(
+            names = "--other-sets",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "A node of each other replica set, if sets have ever been added or removed.")
+    List<String> otherAddresses = List.of();
+
     @Option(names = "--store", paramLabel = "URL", description = "The PostgreSQL database, instead of --address.")
     @Nullable
     String databaseUrl;
@@ -80,6 +87,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
         admin = admin.withExpectedNodes(cluster.replicas());
         Map<String, NodeStatus> statusByAddress = waitForSurveys(admin);
         checkEveryReplicaIsListed(statusByAddress.values());
+        var shards = new RecoveredShards(cluster, otherAddresses, tls.loadSecurity());
         boolean isRecoveryNeeded = hasOutdatedCopies;
         for (String address : addresses) {
             List<String> findings = requireNonNull(statusByAddress.get(address)).groups().stream()
@@ -92,7 +100,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
         }
         if (!isRecoveryNeeded) {
             // The command can be interrupted after its last step, and is then run again.
-            if (hasLeaders(admin) && DataLossWriter.isMarkedAndUnused(cluster, tls.loadSecurity())) {
+            if (hasLeaders(admin) && shards.areMarkedAndUnused()) {
                 System.out.println("The store has already recovered. Start the brokers.");
                 return 0;
             }
@@ -106,7 +114,7 @@ final class StoreRecoverCommand implements Callable<Integer> {
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ true, TIMEOUT);
         for (String address : addresses) admin.acceptDataLoss(address, TIMEOUT);
         System.out.println("The replicas are recovering. If this command is interrupted, run it again.");
-        DataLossWriter.markShards(cluster, tls.loadSecurity());
+        shards.markShards();
         for (String address : addresses) admin.setRecoveryLock(address, /* isLocked= */ false, TIMEOUT);
         System.out.println("The store has recovered. Start the brokers.");
         return 0;

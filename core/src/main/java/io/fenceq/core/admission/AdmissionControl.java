@@ -27,8 +27,6 @@ public final class AdmissionControl {
     public AdmissionControl(Context context, IntToLongFunction minStoreNanosByGroup) {
         this.minStoreNanosByGroup = minStoreNanosByGroup;
         this.context = context;
-        for (int group = 0; group < context.layout.groupCount(); group++)
-            schedulers.add(new WorkScheduler(context, this));
     }
 
     /** Returns an ID for {@link #abandonEnqueue}. If two gateways draw the same one, an enqueue is refused needlessly. */
@@ -41,7 +39,9 @@ public final class AdmissionControl {
     }
 
     public WorkScheduler getScheduler(int shard) {
-        return schedulers.get(context.layout.getGroup(shard));
+        int group = context.layout.getGroup(shard);
+        while (schedulers.size() <= group) schedulers.add(new WorkScheduler(context, this));
+        return schedulers.get(group);
     }
 
     public void startWaitingWork() {

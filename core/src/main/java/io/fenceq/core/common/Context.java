@@ -22,7 +22,10 @@ public final class Context {
     public static final int CATALOG_SHARD = 0;
 
     public final String nodeName;
-    public final StoreLayout layout;
+
+    /** That of the role's latest membership view. */
+    public StoreLayout layout;
+
     public final BrokerOptions options;
     public final RandomGenerator random;
     public final CoreMetrics metrics;

@@ -1,5 +1,8 @@
 package io.fenceq.core.common;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.store.StoreLayout;
@@ -21,10 +24,14 @@ public final class LabelCopies {
 
     public static Collection<Integer> listShards(GroupRecord group, StoreLayout layout) {
         Map<Integer, Integer> shardsByStoreGroup = new LinkedHashMap<>();
-        for (int partition = 0; partition < group.getPartitionCount(); partition++) {
-            int shard = (group.getFirstShard() + partition) % layout.getShardCount();
-            shardsByStoreGroup.putIfAbsent(layout.getGroup(shard), shard);
-        }
+        for (int shard : listCandidateShards(group, layout)) shardsByStoreGroup.putIfAbsent(layout.getGroup(shard), shard);
         return shardsByStoreGroup.values();
+    }
+
+    /** Returns the shards of all partitions. Any of them can have a copy, from the time before a shard moved. */
+    public static List<Integer> listCandidateShards(GroupRecord group, StoreLayout layout) {
+        return IntStream.range(0, group.getPartitionCount())
+                .mapToObj(partition -> (group.getFirstShard() + partition) % layout.getShardCount())
+                .toList();
     }
 }

@@ -1,5 +1,9 @@
 package io.fenceq.core.lease;
 
+import io.fenceq.core.common.Context;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ShardLocation;
+
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
@@ -16,8 +20,9 @@ import java.util.function.LongFunction;
 public final class ForeignShardReader {
     private static final int MAX_SCAN_BYTES = 1 << 20;
     private static final int EXPECTED_OPERATION_BYTES = 4 << 10;
+    private static final long LAYOUT_POLL_INTERVAL_NANOS = 20 * Context.MILLISECOND;
 
-    /** No stored tenureEpoch is higher, so the store fences no read. */
+    /** No stored tenureEpoch is higher, so only a seal fences a read. */
     private static final long TENURE_EPOCH = Long.MAX_VALUE;
 
     private final StorePipelines pipelines;
@@ -31,36 +36,75 @@ public final class ForeignShardReader {
     public void readRows(int shard, List<byte[]> keys, Consumer<ReadResult.Values> callback) {
         readShard(
                 shard,
-                sequence -> new ReadOperation.Get(shard, TENURE_EPOCH, sequence, keys),
+                (slot, sequence) -> new ReadOperation.Get(slot, TENURE_EPOCH, sequence, keys),
                 result -> callback.accept((ReadResult.Values) result));
     }
 
     public void scanRows(int shard, byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
         readShard(
                 shard,
-                sequence ->
-                        new ReadOperation.Scan(shard, TENURE_EPOCH, sequence, fromKey, toKey, maxRows, MAX_SCAN_BYTES),
+                (slot, sequence) -> new ReadOperation.Scan(slot, TENURE_EPOCH, sequence, fromKey, toKey, maxRows, MAX_SCAN_BYTES),
                 result -> callback.accept((ReadResult.Rows) result));
     }
 
-    private void readShard(int shard, LongFunction<ReadOperation> readFactory, Consumer<ReadResult> callback) {
-        Consumer<WriteResult> onLease = result -> {
-            ReadOperation read =
-                    readFactory.apply(((WriteResult.Fenced) result).lease().lastSequence());
-            new StoreCall<>(pipelines.getReadPipeline(shard), read, callback).scheduleRequest();
-        };
-        new StoreCall<>(pipelines.getWritePipeline(shard), WriteOperation.createLeaseProbe(shard), onLease)
-                .scheduleRequest();
+    private void readShard(int shard, ReadFactory readFactory, Consumer<ReadResult> callback) {
+        new ShardRead(new ShardLocator(pipelines.context, shard), readFactory, callback).start();
+    }
+
+    private interface ReadFactory {
+        ReadOperation createRead(int slot, long minSequence);
+    }
+
+    /** Starts again whenever it finds that the shard has moved. */
+    private final class ShardRead {
+        final ShardLocator locator;
+        private final ReadFactory readFactory;
+        private final Consumer<ReadResult> callback;
+        ShardLocation location;
+
+        ShardRead(ShardLocator locator, ReadFactory readFactory, Consumer<ReadResult> callback) {
+            this.locator = locator;
+            this.readFactory = readFactory;
+            this.callback = callback;
+            location = locator.getLocation();
+        }
+
+        void start() {
+            location = locator.getLocation();
+            WriteOperation probe = WriteOperation.createLeaseProbe(location.slot());
+            new StoreCall<>(this, pipelines.getWritePipeline(location.group()), probe, this::handleLease)
+                    .scheduleRequest();
+        }
+
+        private void handleLease(WriteResult result) {
+            LeaseRecord lease = ((WriteResult.Fenced) result).lease();
+            if (locator.checkLease(location, lease)) {
+                ReadOperation read = readFactory.createRead(location.slot(), lease.lastSequence());
+                new StoreCall<>(this, pipelines.getReadPipeline(location.group()), read, this::handleRows)
+                        .scheduleRequest();
+            } else if (locator.getLocation().isAfter(location)) {
+                start();
+            } else {
+                pipelines.context.timers.create(this::start).scheduleWithin(LAYOUT_POLL_INTERVAL_NANOS);
+            }
+        }
+
+        private void handleRows(ReadResult result) {
+            if (result instanceof ReadResult.Fenced) start();
+            else callback.accept(result);
+        }
     }
 
     private final class StoreCall<O, R> extends RequestPipeline.Source<O, R>
             implements RequestPipeline.ResultHandler<R> {
+        private final ShardRead read;
         private final RequestPipeline<O, R> pipeline;
         private final O operation;
         private final Consumer<R> callback;
         private boolean isAnswered;
 
-        StoreCall(RequestPipeline<O, R> pipeline, O operation, Consumer<R> callback) {
+        StoreCall(ShardRead read, RequestPipeline<O, R> pipeline, O operation, Consumer<R> callback) {
+            this.read = read;
             this.pipeline = pipeline;
             this.operation = operation;
             this.callback = callback;
@@ -72,7 +116,14 @@ public final class ForeignShardReader {
 
         @Override
         boolean collectOperations(RequestPipeline.Request<O, R> request) {
-            if (isPending()) request.add(operation, EXPECTED_OPERATION_BYTES, this);
+            if (!isPending()) return false;
+            if (read.locator.getLocation().equals(read.location)) {
+                request.add(operation, EXPECTED_OPERATION_BYTES, this);
+            } else {
+                // The new group's pipeline may have been flushed already.
+                isAnswered = true;
+                pipelines.context.timers.create(read::start).scheduleWithin(0);
+            }
             return false;
         }
 

@@ -1,5 +1,10 @@
 package io.fenceq.core.lease;
 
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
@@ -13,91 +18,150 @@ import io.fenceq.store.WriteResult;
 import java.util.function.Consumer;
 
 /**
- * Acquires one shard's lease by compare-and-set on its epoch, until that succeeds or is cancelled.
+ * Acquires one shard's lease by compare-and-set on its epoch, until that succeeds or is cancelled. It follows the shard's moves.
  *
- * <p>It waits while this broker's view is stale, or older than the view on which the current owner acquired. That only
- * keeps brokers from taking a shard back and forth; safety rests on the store's conditions alone.
+ * <p>It waits while this broker's view is stale, or older than the view on which the current owner acquired, and while a move has
+ * frozen the shard. That only keeps processes from taking a shard back and forth; safety rests on the store's conditions alone.
  */
-public final class LeaseAcquisition extends RequestPipeline.Source<WriteOperation, WriteResult> {
+public final class LeaseAcquisition {
     private static final long VIEW_POLL_INTERVAL_NANOS = 20 * MILLISECOND;
+    private static final long SEAL_POLL_INTERVAL_NANOS = 2 * MILLISECOND;
+
     /** A view that has not arrived by then is one that the store has lost, in a recovery of the membership's replica set. */
     private static final long MAX_NEWER_VIEW_WAIT_NANOS = 5_000 * MILLISECOND;
+
+    // A move that has not sealed its frozen shard after the sum of these has probably been killed.
+    private static final long FREEZE_TIMEOUT_NANOS = 500 * MILLISECOND;
+    private static final int ROUND_TRIPS_PER_FREEZE = 10;
 
     private static final int OPERATION_BYTES = 64;
 
     private final Context context;
+    private final StorePipelines pipelines;
     private final KnownMembership membership;
-    private final RequestPipeline<WriteOperation, WriteResult> pipeline;
     private final int shard;
-    private final Consumer<LeaseRecord> onAcquired;
-    private final Timers.Timer viewTimer;
-    private LeaseRecord knownLease = LeaseRecord.INITIAL;
-    private long knownLeaseNanos;
-    // New for each expectedEpoch. Otherwise a late acquisition with an earlier epoch could pass for the current one.
-    private long owner;
-    private boolean isFinished;
+    private final ShardLocator locator;
+    private final BiConsumer<ShardLocation, LeaseRecord> onAcquired;
+    private final Timers.Timer retryTimer;
+
+    /** Null once the acquisition has finished. */
+    private @Nullable SlotRequests requests;
 
     public LeaseAcquisition(
             Context context,
             StorePipelines pipelines,
             KnownMembership membership,
             int shard,
-            Consumer<LeaseRecord> onAcquired) {
+            BiConsumer<ShardLocation, LeaseRecord> onAcquired) {
         this.context = context;
+        this.pipelines = pipelines;
         this.membership = membership;
         this.shard = shard;
         this.onAcquired = onAcquired;
-        pipeline = pipelines.getWritePipeline(shard);
-        owner = context.createRandomId();
-        viewTimer = context.timers.create(() -> pipeline.schedule(this));
-        pipeline.schedule(this);
+        locator = new ShardLocator(context, shard);
+        retryTimer = context.timers.create(this::scheduleRequest);
+        requests = new SlotRequests(locator.getLocation());
+        scheduleRequest();
     }
 
     public void cancel() {
-        isFinished = true;
-        viewTimer.cancel();
+        requests = null;
+        retryTimer.cancel();
     }
 
-    @Override
-    boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
-        if (isFinished) return false;
-        long viewVersion = membership.getView().version();
-        boolean isNewerViewExpected = viewVersion < knownLease.viewVersion()
-                && context.getNanos() - knownLeaseNanos < MAX_NEWER_VIEW_WAIT_NANOS;
-        if (!membership.isViewFresh() || isNewerViewExpected) {
-            viewTimer.scheduleWithin(VIEW_POLL_INTERVAL_NANOS);
-        } else {
-            var operation = new AcquireLease(shard, owner, knownLease.epoch(), context.nodeName, viewVersion);
-            request.add(operation, OPERATION_BYTES, new Attempt(owner));
+    /** Leaves a location from which the layout has moved the shard, whatever requests are outstanding there. */
+    public void applyLayout() {
+        if (requests != null && !requests.location.equals(locator.getLocation())) scheduleRequest();
+    }
+
+    private void scheduleRequest() {
+        if (requests == null) return;
+        ShardLocation location = locator.getLocation();
+        if (!location.equals(requests.location)) requests = new SlotRequests(location);
+        pipelines.getWritePipeline(location.group()).schedule(requests);
+    }
+
+    /** The requests to one location. */
+    private final class SlotRequests extends RequestPipeline.Source<WriteOperation, WriteResult> {
+        final ShardLocation location;
+        LeaseRecord knownLease = LeaseRecord.INITIAL;
+        long knownLeaseNanos;
+
+        // New for each expectedEpoch. Otherwise a late acquisition with an earlier epoch could pass for the current
+        // one.
+        long owner = context.createRandomId();
+
+        SlotRequests(ShardLocation location) {
+            this.location = location;
         }
-        return false;
+
+        @Override
+        boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
+            if (!equals(requests)) return false;
+            long viewVersion = membership.getView().version();
+            boolean isNewerViewExpected = viewVersion < knownLease.viewVersion()
+                    && context.getNanos() - knownLeaseNanos < MAX_NEWER_VIEW_WAIT_NANOS;
+            if (!membership.isViewFresh() || isNewerViewExpected) {
+                retryTimer.scheduleWithin(VIEW_POLL_INTERVAL_NANOS);
+                return false;
+            }
+            boolean mayBeUnusedSlot = location.slot() != shard && knownLease.epoch() == 0;
+            WriteOperation operation = mayBeUnusedSlot || isFrozen()
+                    ? WriteOperation.createLeaseProbe(location.slot())
+                    : new AcquireLease(location.slot(), owner, knownLease.epoch(), context.nodeName, viewVersion);
+            request.add(operation, OPERATION_BYTES, new Attempt(this));
+            return false;
+        }
+
+        boolean isFrozen() {
+            long timeoutNanos = FREEZE_TIMEOUT_NANOS
+                    + ROUND_TRIPS_PER_FREEZE * pipelines.getWritePipeline(location.group()).getRoundTripNanos();
+            return Seals.isFrozen(knownLease) && context.getNanos() - knownLeaseNanos < timeoutNanos;
+        }
+
+        void handleConflict(LeaseRecord lease) {
+            owner = context.createRandomId();
+            if (!locator.checkLease(location, lease)) {
+                if (locator.getLocation().isAfter(location)) scheduleRequest();
+                else retryTimer.scheduleWithin(VIEW_POLL_INTERVAL_NANOS);
+                return;
+            }
+            // A command that freezes the shard again and again does not extend the wait.
+            if (!Seals.isFrozen(lease) || !Seals.isFrozen(knownLease)) knownLeaseNanos = context.getNanos();
+            knownLease = lease;
+            if (isFrozen()) retryTimer.scheduleWithin(SEAL_POLL_INTERVAL_NANOS);
+            else scheduleRequest();
+        }
     }
 
     private final class Attempt implements RequestPipeline.ResultHandler<WriteResult> {
+        private final SlotRequests sender;
         private final long attemptOwner;
 
-        Attempt(long attemptOwner) {
-            this.attemptOwner = attemptOwner;
+        Attempt(SlotRequests sender) {
+            this.sender = sender;
+            attemptOwner = sender.owner;
         }
 
         @Override
         public void onResult(WriteResult result) {
-            if (isFinished || attemptOwner != owner) return;
+            if (!isCurrent()) return;
             if (result instanceof WriteResult.Acquired acquired) {
                 cancel();
                 context.metrics.increment(Counter.TAKEOVERS);
-                onAcquired.accept(acquired.lease());
+                onAcquired.accept(sender.location, acquired.lease());
             } else {
-                knownLease = ((WriteResult.Fenced) result).lease();
-                knownLeaseNanos = context.getNanos();
-                owner = context.createRandomId();
-                pipeline.schedule(LeaseAcquisition.this);
+                sender.handleConflict(((WriteResult.Fenced) result).lease());
             }
         }
 
         @Override
         public void onOverdue() {
-            if (attemptOwner == owner) pipeline.schedule(LeaseAcquisition.this);
+            if (isCurrent()) scheduleRequest();
+        }
+
+        private boolean isCurrent() {
+            return sender.equals(requests) && attemptOwner == sender.owner;
         }
     }
 }

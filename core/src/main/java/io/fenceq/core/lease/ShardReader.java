@@ -39,10 +39,10 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
 
     public ShardReader(StorePipelines pipelines, Tenure tenure) {
         this(
-                pipelines.getReadPipeline(tenure.getShard()),
+                pipelines.getReadPipeline(tenure.getLocation().group()),
                 tenure,
-                new ShardReader(pipelines.getArchiveScanPipeline(tenure.getShard()), tenure, null, null),
-                new ShardReader(pipelines.getLargeRowPipeline(tenure.getShard()), tenure, null, null));
+                new ShardReader(pipelines.getArchiveScanPipeline(tenure.getLocation().group()), tenure, null, null),
+                new ShardReader(pipelines.getLargeRowPipeline(tenure.getLocation().group()), tenure, null, null));
     }
 
     private ShardReader(
@@ -122,7 +122,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
             Read read = unsent.remove();
             if (read.isAnswered || read.isCancelled()) continue;
             request.add(
-                    read.createOperation(tenure.getShard(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
+                    read.createOperation(tenure.getLocation().slot(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
                     read.expectedBytes,
                     read);
             // One read per turn, so that shards share a request equally.

@@ -1,5 +1,10 @@
 package io.fenceq.core.lease;
 
+import io.fenceq.store.ShardLocation;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
@@ -46,6 +51,7 @@ public final class StoreGroupMonitor {
     }
 
     private final Context context;
+    private final StorePipelines pipelines;
     private final BooleanSupplier isViewFresh;
     private final Listener listener;
     private final List<GroupProbe> probes = new ArrayList<>();
@@ -59,14 +65,19 @@ public final class StoreGroupMonitor {
         this.context = context;
         this.isViewFresh = isViewFresh;
         this.listener = listener;
-        for (int index = 0; index < context.layout.groupCount(); index++) {
-            int group = index;
-            IntStream.range(0, context.layout.getShardCount())
-                    .filter(shard -> context.layout.getGroup(shard) == group)
-                    .findFirst()
-                    .ifPresent(shard -> probes.add(new GroupProbe(pipelines, shard)));
-        }
+        this.pipelines = pipelines;
         checkTimer = context.timers.create(this::checkGroups);
+        applyLayout();
+    }
+
+    /** Monitors the groups that hold a shard in {@link Context#layout}. */
+    public void applyLayout() {
+        SortedMap<Integer, ShardLocation> locationsByGroup = new TreeMap<>();
+        context.layout.locations().forEach(location -> locationsByGroup.putIfAbsent(location.group(), location));
+        probes.removeIf(probe -> !locationsByGroup.containsKey(probe.group));
+        probes.forEach(probe -> locationsByGroup.remove(probe.group));
+        locationsByGroup.values().forEach(location -> probes.add(new GroupProbe(location)));
+        probes.sort(Comparator.comparingInt(probe -> probe.group));
     }
 
     public void start() {
@@ -85,7 +96,7 @@ public final class StoreGroupMonitor {
         }
         if (!groups.equals(reportedGroups)) listener.onUnreachableGroups(groups);
         reportedGroups = groups;
-        if (probes.size() > 1) compareGroups();
+        if (probes.size() > 1 || !slowGroups.isEmpty()) compareGroups();
         start();
     }
 
@@ -128,7 +139,7 @@ public final class StoreGroupMonitor {
     private final class GroupProbe extends RequestPipeline.Source<WriteOperation, WriteResult>
             implements RequestPipeline.ResultHandler<WriteResult> {
         final RequestPipeline<WriteOperation, WriteResult> pipeline;
-        final int shard;
+        final int slot;
         final int group;
         private final RequestPipeline<ReadOperation, ReadResult> readPipeline;
         boolean hasAnswered;
@@ -145,11 +156,11 @@ public final class StoreGroupMonitor {
         /** A lost probe must be repeated, or an idle group would stay silent. */
         private boolean isUnanswered;
 
-        GroupProbe(StorePipelines pipelines, int shard) {
-            pipeline = pipelines.getWritePipeline(shard);
-            readPipeline = pipelines.getReadPipeline(shard);
-            this.shard = shard;
-            group = context.layout.getGroup(shard);
+        GroupProbe(ShardLocation location) {
+            group = location.group();
+            slot = location.slot();
+            pipeline = pipelines.getWritePipeline(group);
+            readPipeline = pipelines.getReadPipeline(group);
         }
 
         void recordCheck() {
@@ -172,7 +183,7 @@ public final class StoreGroupMonitor {
             long owner = context.createRandomId();
             isUnanswered = true;
             request.add(
-                    new WriteOperation.AcquireLease(shard, owner, Long.MAX_VALUE - 1, context.nodeName, 0), 0, this);
+                    new WriteOperation.AcquireLease(slot, owner, Long.MAX_VALUE - 1, context.nodeName, 0), 0, this);
             return false;
         }
 

@@ -27,6 +27,7 @@ public final class StorePipelines {
     /** The buffer in which every shard encodes its commits. */
     final Mutations.Builder mutations = new Mutations.Builder();
 
+    final Context context;
     private final Store store;
     private final int ownerThreadCount;
     private final List<RequestPipeline<WriteOperation, WriteResult>> writes = new ArrayList<>();
@@ -40,8 +41,19 @@ public final class StorePipelines {
 
     public StorePipelines(Context context, Store store, int ownerThreadCount) {
         this.ownerThreadCount = ownerThreadCount;
+        this.context = context;
         this.store = store;
-        for (int index = 0; index < context.layout.groupCount(); index++) {
+        addPipelines();
+    }
+
+    /** Call it on the store's thread after each change of {@link Context#layout}, before any use of a new group. */
+    public void applyLayout() {
+        store.adoptLayout(context.layout);
+        addPipelines();
+    }
+
+    private void addPipelines() {
+        for (int index = writes.size(); index < context.layout.groupCount(); index++) {
             int group = index;
             writes.add(new RequestPipeline<>(
                     context,
@@ -98,27 +110,27 @@ public final class StorePipelines {
         return Math.min(reads.get(group).getRoundTripNanos(), writes.get(group).getRoundTripNanos());
     }
 
-    public boolean isSpaceLow(int shard) {
-        return store.isSpaceLow(store.getLayout().getGroup(shard));
+    boolean isSpaceLow(int group) {
+        return store.isSpaceLow(group);
     }
 
-    long getStoreWallMillis(int shard) {
-        return store.getWallMillis(store.getLayout().getGroup(shard));
+    long getStoreWallMillis(int group) {
+        return store.getWallMillis(group);
     }
 
-    RequestPipeline<WriteOperation, WriteResult> getWritePipeline(int shard) {
-        return writes.get(store.getLayout().getGroup(shard));
+    RequestPipeline<WriteOperation, WriteResult> getWritePipeline(int group) {
+        return writes.get(group);
     }
 
-    RequestPipeline<ReadOperation, ReadResult> getArchiveScanPipeline(int shard) {
-        return archiveScans.get(store.getLayout().getGroup(shard));
+    RequestPipeline<ReadOperation, ReadResult> getArchiveScanPipeline(int group) {
+        return archiveScans.get(group);
     }
 
-    RequestPipeline<ReadOperation, ReadResult> getLargeRowPipeline(int shard) {
-        return largeRowReads.get(store.getLayout().getGroup(shard));
+    RequestPipeline<ReadOperation, ReadResult> getLargeRowPipeline(int group) {
+        return largeRowReads.get(group);
     }
 
-    RequestPipeline<ReadOperation, ReadResult> getReadPipeline(int shard) {
-        return reads.get(store.getLayout().getGroup(shard));
+    RequestPipeline<ReadOperation, ReadResult> getReadPipeline(int group) {
+        return reads.get(group);
     }
 }

@@ -1,5 +1,7 @@
 package io.fenceq.core.lease;
 
+import io.fenceq.store.ShardLocation;
+
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
@@ -92,6 +94,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private final RequestPipeline<WriteOperation, WriteResult> pipeline;
     private final Listener listener;
     private final int shard;
+    private final ShardLocation location;
     private final long owner;
     private final long tenureEpoch;
     private final long shardTimeOffsetNanos;
@@ -119,12 +122,13 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private long nextSendNanos;
     private final Timers.Timer sendTimer;
 
-    public Tenure(Context context, StorePipelines pipelines, int shard, LeaseRecord lease, Listener listener) {
+    public Tenure(Context context, StorePipelines pipelines, ShardLocation location, LeaseRecord lease, Listener listener) {
         this.context = context;
         this.pipelines = pipelines;
         this.listener = listener;
-        this.shard = shard;
-        pipeline = pipelines.getWritePipeline(shard);
+        this.location = location;
+        shard = context.layout.getShardOfSlot(location.slot());
+        pipeline = pipelines.getWritePipeline(location.group());
         owner = lease.owner();
         tenureEpoch = lease.tenureEpoch();
         epoch = lease.epoch();
@@ -140,6 +144,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     public int getShard() {
         return shard;
+    }
+
+    /** The location of a tenure never changes. */
+    public ShardLocation getLocation() {
+        return location;
     }
 
     /** Returns a random number that no client learns. */
@@ -191,7 +200,12 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
 
     /** See {@link Store#getWallMillis}. */
     public long getStoreWallMillis() {
-        return pipelines.getStoreWallMillis(shard);
+        return pipelines.getStoreWallMillis(location.group());
+    }
+
+    /** See {@link Store#isSpaceLow}. */
+    public boolean isStoreSpaceLow() {
+        return pipelines.isSpaceLow(location.group());
     }
 
     /** Returns the {@link Context#getNanos} at which shard time reaches {@code shardTimeMillis}. */
@@ -290,7 +304,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
                 advanceFencingEpoch();
                 pendingProbe = new SequenceProbe();
                 request.add(
-                        new Commit(shard, owner, epoch, 0, 0, Mutations.EMPTY), COMMIT_OVERHEAD_BYTES, pendingProbe);
+                        new Commit(location.slot(), owner, epoch, 0, 0, Mutations.EMPTY), COMMIT_OVERHEAD_BYTES, pendingProbe);
                 return false;
             }
             unprobedResendBytes = 0;
@@ -304,7 +318,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
             batch.wasSent = true;
             sent.add(batch);
             request.add(
-                    new Commit(shard, owner, epoch, batch.sequence, batch.shardTimeMillis, batch.mutations),
+                    new Commit(location.slot(), owner, epoch, batch.sequence, batch.shardTimeMillis, batch.mutations),
                     COMMIT_OVERHEAD_BYTES + (long) batch.mutations.getEncoded().length,
                     new CommitAttempt(batch));
         }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * What an operator says about the store nodes near a broker. A node on the broker's own host needs no setting.
  *
  * @param zone empty if unknown
- * @param setCount with {@code setIndex}, the preferred replica set: the shards whose number modulo the count is the index
+ * @param setCount with {@code setIndex}, the preferred replica set; 1 if there is no preference
  */
 public record BrokerLocation(String zone, int setIndex, int setCount) {
     public static final BrokerLocation UNKNOWN = new BrokerLocation("", 0, 1);
@@ -19,12 +19,7 @@ public record BrokerLocation(String zone, int setIndex, int setCount) {
 
     /** Returns the groups of the preferred replica set, or none without a preference. */
     List<Integer> listPreferredGroups(StoreLayout layout) {
-        return IntStream.range(0, setCount == 1 ? 0 : layout.getShardCount())
-                .filter(shard -> shard % setCount == setIndex)
-                .mapToObj(layout::getGroup)
-                .distinct()
-                .sorted()
-                .toList();
+        return setCount == 1 || layout.findSet(setIndex) == null ? List.of() : layout.listGroups(setIndex);
     }
 
     /** Returns the groups that are both near and preferred, or else those that are preferred, or else those that are near. */

@@ -1,5 +1,7 @@
 package io.fenceq.core.membership;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceq.core.common.Context;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
@@ -30,6 +32,7 @@ public final class KnownMembership {
     public void setSnapshot(ClusterSnapshot newSnapshot) {
         boolean isNewView = newSnapshot.view().version() != snapshot.view().version();
         snapshot = newSnapshot;
+        context.layout = requireNonNullElse(snapshot.view().layout(), context.layout);
         if (isNewView) listeners.forEach(Runnable::run);
     }
 

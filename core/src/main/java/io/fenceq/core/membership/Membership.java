@@ -1,5 +1,7 @@
 package io.fenceq.core.membership;
 
+import java.util.Objects;
+
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.collect.ImmutableSet;
@@ -46,8 +48,7 @@ public final class Membership {
     private final Context context;
     private final Store store;
     private final LocalOwners owners;
-    private final String zone;
-    private final List<Integer> preferredGroups;
+    private final BrokerLocation location;
     private final Timers.Timer heartbeatTimer;
     private final Timers.Timer viewTimer;
     private final List<Consumer<MembershipView>> listeners = new ArrayList<>();
@@ -67,8 +68,7 @@ public final class Membership {
     private boolean isReplaced;
 
     public Membership(Context context, Store store, Member self, BrokerLocation location, LocalOwners owners) {
-        zone = location.zone();
-        preferredGroups = location.listPreferredGroups(context.layout);
+        this.location = location;
         this.owners = owners;
         this.context = context;
         this.store = store;
@@ -293,7 +293,7 @@ public final class Membership {
         view = newView;
         membersByIncarnation = Maps.uniqueIndex(view.members(), Member::incarnation);
         Placement previousPlacement = placement;
-        placement = placement.computeNext(view.members(), context.layout);
+        placement = placement.computeNext(view.members(), Objects.requireNonNullElse(view.layout(), context.layout));
         loadBalancer.onOwnersChanged(placement.listChangedOwners(previousPlacement));
         linkTargets = ImmutableSet.<OwnerThread>builder()
                 .addAll(placement.listOwners())
@@ -312,7 +312,7 @@ public final class Membership {
     /** The near groups stay while their node is down, so that the restart of a store node moves no shard. */
     private void updateClaim() {
         if (context.layout.groupCount() == 1 || !self.equals(membersByIncarnation.get(self.incarnation()))) return;
-        List<Integer> nearGroups = BrokerLocation.selectGroups(store.listNearGroups(zone), preferredGroups);
+        List<Integer> nearGroups = BrokerLocation.selectGroups(store.listNearGroups(location.zone()), location.listPreferredGroups(context.layout));
         PlacementState.Builder newState = state.toBuilder();
         if (!nearGroups.isEmpty()) newState.clearNearGroups().addAllNearGroups(nearGroups);
         var newSelf = new Peer(self, newState.build());

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner of each shard. It is immutable and a function of the members alone, so brokers with equal views agree.
+ * The owner of each shard. It is immutable and a function of the members and the layout alone, so brokers with equal views agree.
  *
  * <p>A shard belongs to the target of its latest transfer, or else to the broker that its hash selects. If that broker
  * withholds the shard's step, the shard is placed as if no joining or stopping broker were there. See
@@ -87,13 +87,14 @@ public final class Placement {
         for (int shard = 0; shard < shardCount; shard++) {
             List<OwnerThread> threads = listOwnerThreads(owners[shard].member());
             // Consecutive shards of one store group have different threads.
-            ownersByShard[shard] = threads.get(shard / layout.groupCount() % threads.size());
+            ownersByShard[shard] = threads.get(shard / layout.initialGroupCount() % threads.size());
         }
     }
 
     /** Returns the placement of {@code members}. It equals that of any other instance, but may be faster. */
     Placement computeNext(List<Member> members, StoreLayout layout) {
-        return new Placement(members, layout, ownerIndexesByCandidates);
+        boolean hasEqualLocations = layout.locations().equals(this.layout.locations());
+        return new Placement(members, layout, hasEqualLocations ? ownerIndexesByCandidates : Map.of());
     }
 
     /** Returns null if there are no members. */

@@ -115,7 +115,13 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     }
 
     int getStoreGroup() {
-        return owner.context.layout.getGroup(id);
+        return shard != null ? shard.tenure.getLocation().group() : owner.context.layout.getGroup(id);
+    }
+
+    /** An idle tenure would not meet the seal, and its replica set may be about to stop. */
+    void applyLayout() {
+        acquisition.applyLayout();
+        if (shard != null && owner.context.layout.getLocation(id).isAfter(shard.tenure.getLocation())) endTenure();
     }
 
     /** Abandons the uncommitted work, as if another owner had taken the shard. */
@@ -191,8 +197,8 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
 
     private LeaseAcquisition startAcquisition() {
         acquisitionStartNanos = owner.context.getNanos();
-        return new LeaseAcquisition(owner.context, owner.pipelines, owner.membership, id, lease -> {
-            shard = new Shard(owner.resources, id, lease, this);
+        return new LeaseAcquisition(owner.context, owner.pipelines, owner.membership, id, (location, lease) -> {
+            shard = new Shard(owner.resources, location, lease, this);
             ShardLoader.loadShard(shard, lease);
         });
     }

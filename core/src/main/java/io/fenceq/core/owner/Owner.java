@@ -1,5 +1,9 @@
 package io.fenceq.core.owner;
 
+import org.jspecify.annotations.Nullable;
+
+import io.fenceq.store.StoreLayout;
+
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
@@ -77,7 +81,9 @@ public final class Owner {
     private final OwnerReporter reporter;
     private final int threadIndex;
     private final OwnerHost host;
+    private final StoreGroupMonitor groupMonitor;
     private MembershipView appliedView;
+    private @Nullable StoreLayout appliedLayout;
     private int ownedShardCount;
     private long noticePauseEndNanos;
 
@@ -99,7 +105,8 @@ public final class Owner {
         appliedView = membership.getView();
         membership.addListener(this::applyPlacement);
         catalogWatches = new CatalogWatches(this);
-        new StoreGroupMonitor(context, pipelines, membership::isViewFresh, new StoreGroupListener()).start();
+        groupMonitor = new StoreGroupMonitor(context, pipelines, membership::isViewFresh, new StoreGroupListener());
+        groupMonitor.start();
     }
 
     public LinkListener<GatewayFrame> acceptGateway(Link<OwnerFrame> link) {
@@ -272,7 +279,16 @@ public final class Owner {
         interruptedGateways.clear();
     }
 
+    private void applyLayout() {
+        appliedLayout = context.layout;
+        pipelines.applyLayout();
+        groupMonitor.applyLayout();
+        for (AssignedShard shard : ImmutableList.copyOf(Iterables.concat(shardsById.values(), pendingHandOvers)))
+            shard.applyLayout();
+    }
+
     private void applyPlacement() {
+        if (!context.layout.equals(appliedLayout)) applyLayout();
         MembershipView previousView = appliedView;
         appliedView = membership.getView();
 

@@ -1,5 +1,7 @@
 package io.fenceq.core.shard;
 
+import io.fenceq.store.ShardLocation;
+
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowDigest;
@@ -51,18 +53,18 @@ public final class Shard {
     private boolean isClosed;
 
     /** Takes over a shard whose lease was just acquired. Pass it to {@code ShardLoader} next. */
-    public Shard(ShardResources resources, int id, LeaseRecord lease, ShardListener listener) {
+    public Shard(ShardResources resources, ShardLocation location, LeaseRecord lease, ShardListener listener) {
         this.resources = resources;
         this.listener = listener;
         context = resources.context;
         format = new FormatRow(lease.lastSequence() > 0);
-        tenure = new Tenure(context, resources.pipelines, id, lease, new TenureListener());
+        tenure = new Tenure(context, resources.pipelines, location, lease, new TenureListener());
         reader = new ShardReader(resources.pipelines, tenure);
         storage = new ShardStorage(context, resources.storage, tenure, reader);
         dataLoss = new DataLossRow(storage);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
         operations = new OperationScheduler(
-                storage, partitions, resources.operationMemoryByGroup.get(context.layout.getGroup(id)));
+                storage, partitions, resources.getOperationMemory(location.group()));
         lifecycle = new TaskLifecycle(
                 storage,
                 partitions,

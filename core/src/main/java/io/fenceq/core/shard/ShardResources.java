@@ -1,5 +1,7 @@
 package io.fenceq.core.shard;
 
+import java.util.ArrayList;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fenceq.core.common.Context;
@@ -26,7 +28,8 @@ public final class ShardResources {
     public final RowKeys rowKeys = new RowKeys();
     final RowResources storage;
     public final PartitionResources partitions;
-    final List<OperationMemory> operationMemoryByGroup;
+    private final List<OperationMemory> operationMemoryByGroup = new ArrayList<>();
+    private final AtomicLong usedOperationBytes = new AtomicLong();
 
     /** A check can scan the catalog, so its success is remembered. */
     public final Cache<GroupScope, Boolean> permittedScopes = CacheBuilder.newBuilder()
@@ -43,11 +46,13 @@ public final class ShardResources {
         this.pipelines = pipelines;
         permitPools = new PermitPools(context);
         partitions = new PartitionResources(context, permitPools, evictionListener);
-        var usedOperationBytes = new AtomicLong();
-        operationMemoryByGroup = Stream.generate(() -> new OperationMemory(context, usedOperationBytes))
-                .limit(context.layout.groupCount())
-                .toList();
         storage = new RowResources(context.options);
+    }
+
+    OperationMemory getOperationMemory(int group) {
+        while (operationMemoryByGroup.size() <= group)
+            operationMemoryByGroup.add(new OperationMemory(context, usedOperationBytes));
+        return operationMemoryByGroup.get(group);
     }
 
     /** Returns the number of leased tasks, in which one with a long history counts several times. */

@@ -49,7 +49,7 @@ class TenureTest implements Tenure.Listener {
                 0,
                 List.of(new WriteOperation.AcquireLease(0, 1, 0, "broker", 0)),
                 results -> tenure =
-                        new Tenure(context, pipelines, 0, ((WriteResult.Acquired) results.get(0)).lease(), this));
+                        new Tenure(context, pipelines, context.layout.getLocation(0), ((WriteResult.Acquired) results.get(0)).lease(), this));
         storeCallbacks.remove().run();
 
         int requestedCount = 0;

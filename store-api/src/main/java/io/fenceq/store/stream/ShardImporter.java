@@ -1,5 +1,9 @@
 package io.fenceq.store.stream;
 
+import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -31,20 +35,22 @@ public final class ShardImporter {
     }
 
     private final ShardStream source;
+    private final ShardLocation location;
     private final int shard;
     private final Target target;
     private final int targetShard;
     private final long owner;
     private final StreamThrottle throttle = new StreamThrottle();
+    private LeaseRecord targetLease = LeaseRecord.INITIAL;
     private long epoch;
-    private long lastSequence;
 
     /** What the target has durably; null before its first commit. */
     private @Nullable ImportProgress progress;
 
-    private ShardImporter(ShardStream source, int shard, Target target, int targetShard, long owner) {
+    private ShardImporter(ShardStream source, ShardLocation location, Target target, int targetShard, long owner) {
         this.source = source;
-        this.shard = shard;
+        this.location = location;
+        shard = location.slot();
         this.target = target;
         this.targetShard = targetShard;
         this.owner = owner;
@@ -56,11 +62,15 @@ public final class ShardImporter {
      * @param owner a new random ID, not 0
      * @throws IOException without changing the target, if anything but an importer has acquired it
      */
-    public static ShardImporter open(ShardStream source, int shard, Target target, int targetShard, long owner)
+    public static ShardImporter open(ShardStream source, ShardLocation location, Target target, int targetShard, long owner)
             throws IOException, InterruptedException {
-        var importer = new ShardImporter(source, shard, target, targetShard, owner);
+        var importer = new ShardImporter(source, location, target, targetShard, owner);
         importer.acquireTarget();
         return importer;
+    }
+
+    public static boolean isImporting(LeaseRecord lease) {
+        return lease.ownerName().equals(OWNER_NAME);
     }
 
     /** Copies one page of rows, and the commits before it. Returns whether rows remain. */
@@ -68,8 +78,8 @@ public final class ShardImporter {
         ImportProgress start = progress;
         if (start != null && start.phase() != Phase.COPYING) return false;
         RowPage page = start == null
-                ? source.readRows(shard, new byte[0], 0)
-                : source.readRows(shard, start.cursor(), start.log().index());
+                ? source.readRows(location, new byte[0], 0)
+                : source.readRows(location, start.cursor(), start.log().index());
         // The position is durable before any row is, so the target has no row whose later commits could be skipped.
         if (start == null) {
             start = new ImportProgress(Phase.COPYING, shard, page.log(), page.lease(), new byte[0]);
@@ -113,18 +123,28 @@ public final class ShardImporter {
         return Objects.requireNonNull(progress, "no page of rows has been copied");
     }
 
+    /** Returns the target's lease after this importer's last write. */
+    public LeaseRecord getTargetLease() {
+        return targetLease;
+    }
+
+    /** Lets the source delete the commits that it has kept for the importers of {@code targetShard}. */
+    public static void releaseCommits(ShardStream source, ShardLocation location, int targetShard) {
+        retainCommits(source, location, targetShard, ShardStream.END_OF_LOG);
+    }
+
     private void acquireTarget() throws IOException, InterruptedException {
         LeaseRecord previous =
                 ((WriteResult.Fenced) target.write(WriteOperation.createLeaseProbe(targetShard))).lease();
-        if (previous.tenureEpoch() > 0 && !previous.ownerName().equals(OWNER_NAME))
+        if (previous.tenureEpoch() > 0 && !isImporting(previous))
             throw new IOException("target shard " + targetShard + " has been used by " + previous.ownerName());
         WriteResult result =
                 target.write(new WriteOperation.AcquireLease(targetShard, owner, previous.epoch(), OWNER_NAME, 0));
         if (!(result instanceof WriteResult.Acquired acquired)) throw createFencedError(result);
         epoch = acquired.lease().epoch();
-        lastSequence = acquired.lease().lastSequence();
+        targetLease = acquired.lease();
         ReadResult row = target.read(
-                new ReadOperation.Get(targetShard, epoch, lastSequence, List.of(ImportProgress.createKey())));
+                new ReadOperation.Get(targetShard, epoch, targetLease.lastSequence(), List.of(ImportProgress.createKey())));
         if (!(row instanceof ReadResult.Values values)) throw createFencedError(row);
         byte[] value = values.values().get(0);
         progress = value == null ? null : ImportProgress.decode(value);
@@ -163,18 +183,23 @@ public final class ShardImporter {
     }
 
     private void commit(Mutations mutations, LeaseRecord sourceLease) throws IOException, InterruptedException {
-        WriteResult result = target.write(new WriteOperation.Commit(
-                targetShard, owner, epoch, ++lastSequence, sourceLease.shardTimeMillis(), mutations));
-        if (!result.equals(new WriteResult.Committed(lastSequence))) throw createFencedError(result);
+        // The time of a dropped slot would expire every row of the target.
+        if (Seals.isSealed(sourceLease)) throw new IOException("another process has sealed " + location);
+        long sequence = targetLease.lastSequence() + 1;
+        var commit =
+                new WriteOperation.Commit(targetShard, owner, epoch, sequence, sourceLease.shardTimeMillis(), mutations);
+        WriteResult result = target.write(commit);
+        if (!result.equals(new WriteResult.Committed(sequence))) throw createFencedError(result);
+        targetLease = LeaseRules.decideWrite(targetLease, commit).lease();
+    }
+
+    private void retainCommits() {
+        retainCommits(source, location, targetShard, getProgress().log().index());
     }
 
     /** The importers of one target have the same reader ID, so that each replaces its predecessor's request. */
-    private void retainCommits() {
-        long readerId = (long) shard << Integer.SIZE | targetShard;
-        source.retainCommits(
-                readerId,
-                source.getLayout().getGroup(shard),
-                getProgress().log().index());
+    private static void retainCommits(ShardStream source, ShardLocation location, int targetShard, long logIndex) {
+        source.retainCommits((long) location.slot() << Integer.SIZE | targetShard, location.group(), logIndex);
     }
 
     private void throttleRows(long pageNanos) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package io.fenceq.store.stream;
 
+import io.fenceq.store.ShardLocation;
+
 import io.fenceq.store.StoreLayout;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ import java.util.Optional;
  * <p>Mutations do not depend on rows. A reader therefore reproduces a shard if, for each {@link RowPage}, it applies the commits
  * through the page's position and then the page's rows.
  *
- * <p>One thread calls the methods. They block, and retry until a timeout.
+ * <p>Positions and commits name a shard by its slot. The methods are thread-safe, block, and retry until a timeout.
  */
 public interface ShardStream extends AutoCloseable {
     /** A page has at most about this size, or one larger row or log entry. */
@@ -26,7 +28,14 @@ public interface ShardStream extends AutoCloseable {
         void acceptPage(CommitPage page) throws IOException, InterruptedException;
     }
 
+    /** Returns a recent layout. */
     StoreLayout getLayout();
+
+    /** Returns the current layout. */
+    StoreLayout readLayout() throws IOException, InterruptedException;
+
+    /** Returns the last committed entry of {@code group}, or an earlier one during a change of its leader. */
+    LogPosition readEndPosition(int group) throws IOException, InterruptedException;
 
     /**
      * Returns the next rows of a recent state. It waits first if reading has been slowing the commits of the shard's group.
@@ -34,13 +43,13 @@ public interface ShardStream extends AutoCloseable {
      * @param cursor empty for the first page
      * @param minLogIndex the index of the reader's position. Rows of an earlier state would undo commits that it has applied.
      */
-    RowPage readRows(int shard, byte[] cursor, long minLogIndex) throws IOException, InterruptedException;
+    RowPage readRows(ShardLocation location, byte[] cursor, long minLogIndex) throws IOException, InterruptedException;
 
-    /** Like {@link #readRows} for the first page of each of {@code shards}, which are of one group. It may need fewer round trips. */
-    default List<RowPage> readFirstPages(List<Integer> shards, long minLogIndex)
+    /** Like {@link #readRows} for the first page of each of {@code locations}, which are of one group. It may need fewer round trips. */
+    default List<RowPage> readFirstPages(List<ShardLocation> locations, long minLogIndex)
             throws IOException, InterruptedException {
         List<RowPage> pages = new ArrayList<>();
-        for (int shard : shards) pages.add(readRows(shard, new byte[0], minLogIndex));
+        for (ShardLocation location : locations) pages.add(readRows(location, new byte[0], minLogIndex));
         return pages;
     }
 
@@ -58,10 +67,10 @@ public interface ShardStream extends AutoCloseable {
     void retainCommits(long readerId, int group, long logIndex);
 
     /**
-     * Returns a position of each group, or nothing if a leader did not answer in time. The positions include every commit that was
+     * Returns a position of each group of the current layout, or nothing if a leader did not answer in time. The positions include every commit that was
      * confirmed before this call. If they include a commit, they include all that were visible before it was sent.
      */
-    Optional<List<LogPosition>> takeCut() throws InterruptedException;
+    Optional<List<LogPosition>> takeCut() throws IOException, InterruptedException;
 
     @Override
     void close();

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft;
 
+import io.fenceq.store.LayoutRow;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -77,7 +79,9 @@ final class SingleReplicaRecovery implements AutoCloseable {
         if (hasCopy()) lock.setLocked(true);
         consensus.acceptMajorityLoss();
         waitForEveryGroup(group -> consensus.getLog(group).isLeader());
-        if (!lock.isLocked()) return;
+        // The shards of a store that has changed its replica sets can be marked only with the help of all sets.
+        boolean hasStoredLayout = requireNonNull(states.get(0).findLease(LayoutRow.SLOT)).lastSequence() > 0;
+        if (!lock.isLocked() || hasStoredLayout) return;
         for (int group = 0; group < states.size(); group++) {
             while (!tryMarkShards(group)) Thread.sleep(POLL_INTERVAL_MILLIS);
         }

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft;
 
+import com.google.protobuf.ByteString;
+
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -200,7 +202,7 @@ public final class StoreNode implements AutoCloseable {
         List<GroupReplica> groups = IntStream.range(0, groupCount)
                 .mapToObj(group -> createReplica(group, consensus, states.get(group)))
                 .toList();
-        Host host = new Host(options, consensus, states, directory, recoveryLock, health);
+        Host host = new Host(options, consensus, states, directory, recoveryLock, health, new AppliedLayout(states.get(0)));
         StoreServer server = addResource(new StoreServer(eventLoop, security, host, groups, options.writeTimeouts()));
         addResource(TransportServer.bind(
                 eventLoop,
@@ -258,10 +260,9 @@ public final class StoreNode implements AutoCloseable {
 
     private boolean isShardOfGroup(int shard, int group) {
         ReplicaSet set = options.replicaSet();
-        if (shard == ReplicaSet.IDENTITY_SHARD) return group == 0;
-        return shard < options.shardCount()
-                && set.getSetIndex(shard) == set.index()
-                && set.getGroup(shard, groupCount) == group;
+        // Any group can have the slots of moved shards.
+        return shard >= options.shardCount()
+                || (set.getSetIndex(shard) == set.index() && set.getGroup(shard, groupCount) == group);
     }
 
     private record HealthSubject(ConsensusHost<?> consensus, EventLoop clientEventLoop)
@@ -289,7 +290,8 @@ public final class StoreNode implements AutoCloseable {
             List<GroupStateMachine> states,
             DataDirectory directory,
             RecoveryLock recoveryLock,
-            HealthMonitor health)
+            HealthMonitor health,
+            AppliedLayout appliedLayout)
             implements StoreHost {
         @Override
         public String getNodeName() {
@@ -307,6 +309,11 @@ public final class StoreNode implements AutoCloseable {
                     .mapToObj(shard -> options.replicaSet().getGroup(shard, states.size()))
                     .toList();
             return new StoreLayout(getClusterId(), states.size(), groupByShard);
+        }
+
+        @Override
+        public ByteString getStoredLayout() {
+            return appliedLayout.getEncoded();
         }
 
         @Override

@@ -1,5 +1,11 @@
 package io.fenceq.store.testing;
 
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
@@ -29,6 +35,16 @@ public final class ShardModel implements Mutations.Visitor {
 
     public LeaseRecord getLease() {
         return lease;
+    }
+
+    ReadResult getValues(ReadOperation.Get get) {
+        if (LeaseRules.decideRead(lease, get) == LeaseRules.ReadDecision.FENCED) return ReadResult.FENCED;
+        List<byte @Nullable []> values = new ArrayList<>();
+        for (byte[] key : get.keys()) {
+            Row row = rowsByKey.get(key);
+            values.add(row == null || LeaseRules.isExpired(row.expiresAtMillis(), lease.shardTimeMillis()) ? null : row.value());
+        }
+        return new ReadResult.Values(lease.lastSequence(), values);
     }
 
     public ShardModel copyShard() {

@@ -124,7 +124,7 @@ final class ShardImporterTest {
     void refusesTheCopyOfAnotherShardOrStore() throws Exception {
         writeToSource(20);
         copyAllRows();
-        assertThrows(IOException.class, () -> ShardImporter.open(source, 1, new Target(), TARGET_SHARD, ++lastOwner));
+        assertThrows(IOException.class, () -> ShardImporter.open(source, source.locateShard(1), new Target(), TARGET_SHARD, ++lastOwner));
         source = new InMemoryShardStream(2, 2, 1);
         writeToSource(50);
         assertThrows(StreamGapException.class, () -> openImporter().applyCommits());
@@ -177,7 +177,7 @@ final class ShardImporterTest {
     }
 
     private ShardImporter openImporter() throws IOException, InterruptedException {
-        return ShardImporter.open(source, SHARD, new Target(), TARGET_SHARD, ++lastOwner);
+        return ShardImporter.open(source, source.locateShard(SHARD), new Target(), TARGET_SHARD, ++lastOwner);
     }
 
     private ShardImporter copyAllRows() throws IOException, InterruptedException {

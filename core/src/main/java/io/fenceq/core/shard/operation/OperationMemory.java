@@ -18,14 +18,14 @@ public final class OperationMemory {
             new Object2LongLinkedOpenHashMap<>();
     private final Timers.Timer grantTimer;
     private final long maxBytes;
-    private final long guaranteedBytes;
+    private final Context context;
     private final AtomicLong usedBytesOfAllGroups;
     private long usedBytes;
 
     public OperationMemory(Context context, AtomicLong usedBytesOfAllGroups) {
         this.usedBytesOfAllGroups = usedBytesOfAllGroups;
         maxBytes = context.options.maxPendingBytes();
-        guaranteedBytes = maxBytes / context.layout.groupCount();
+        this.context = context;
         grantTimer = context.timers.create(this::grantWaitingOperations);
     }
 
@@ -50,7 +50,7 @@ public final class OperationMemory {
     }
 
     private boolean hasCapacity() {
-        return usedBytes <= guaranteedBytes || usedBytesOfAllGroups.get() <= maxBytes;
+        return usedBytesOfAllGroups.get() <= maxBytes || usedBytes <= maxBytes / context.layout.groupCount();
     }
 
     private void addUsedBytes(long byteCount) {

@@ -260,7 +260,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private void checkNewTaskKey(Item item) {
         DeduplicationRow window = findOpenWindow(item);
-        if (window == null && shard.resources.pipelines.isSpaceLow(shard.getId())) {
+        if (window == null && shard.tenure.isStoreSpaceLow()) {
             shard.context.metrics.increment(Counter.OVERLOADED_REQUESTS);
             refuseKey(
                     item, ErrorCode.OVERLOADED, "the store's disk is nearly full; workers can still drain the queues");

@@ -124,7 +124,7 @@ final class CatalogReconciler {
         List<QueueDescriptor> copies = Lists.newArrayList(QueueDescriptor.getDefaultInstance());
         ReconciliationSteps.runAll(
                 shard,
-                LabelCopies.listShards(queue.group(), shard.context.layout),
+                LabelCopies.listCandidateShards(queue.group(), shard.context.layout),
                 (shardId, onRead) -> reader.readRows(shardId, List.of(RowKeys.forLabels(queue.queueId())), result -> {
                     byte[] value = result.values().get(0);
                     if (value != null) copies.add(RowValues.parseValue(QueueDescriptor.parser(), value));

@@ -1,5 +1,13 @@
 package io.fenceq.store.raft.client;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.fenceq.store.ReplicaSetEntry;
+import io.fenceq.store.StoreLayout;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
@@ -49,18 +57,18 @@ record ClusterDiscovery(
             @Nullable ClusterDescription description,
             @Nullable Throwable failure) {}
 
-    /** Repeats {@link #describeSets} until it succeeds, the seeds prove invalid, or the result is cancelled. */
-    CompletableFuture<List<ClusterDescription>> waitForSets() {
-        var result = new CompletableFuture<List<ClusterDescription>>();
+    /** Repeats {@link #findLayout} until it succeeds, the seeds prove invalid, or the result is cancelled. */
+    CompletableFuture<StoreLayout> waitForLayout() {
+        var result = new CompletableFuture<StoreLayout>();
         eventLoop.execute(() -> runAttempt(result, /* previousFailure= */ ""));
         return result;
     }
 
     /**
-     * Asks every seed once, and returns one description per replica set, ordered by index. It waits for each seed's
+     * Asks every seed once, and returns the latest layout that any of them knows. It waits for each seed's
      * response or timeout, because the fastest seed may be the one of another cluster.
      */
-    CompletableFuture<List<ClusterDescription>> describeSets() {
+    CompletableFuture<StoreLayout> findLayout() {
         List<CompletableFuture<SeedResponse>> responses =
                 seedAddresses.stream().map(this::askSeed).toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
@@ -68,7 +76,7 @@ record ClusterDiscovery(
                     List<SeedResponse> results =
                             responses.stream().map(CompletableFuture::join).toList();
                     return mergeResponses(results)
-                            .thenCompose(sets -> requireMajorityOfSeeds(results).thenApply(ignored -> sets));
+                            .thenCompose(layout -> requireMajorityOfSeeds(results, layout).thenApply(ignored -> layout));
                 });
     }
 
@@ -77,7 +85,7 @@ record ClusterDiscovery(
      * Otherwise the answers may be
      * from a mistaken address, while the intended cluster is down.
      */
-    private CompletableFuture<Void> requireMajorityOfSeeds(List<SeedResponse> responses) {
+    private CompletableFuture<Void> requireMajorityOfSeeds(List<SeedResponse> responses, StoreLayout layout) {
         Set<String> unconfirmedSeeds = new ConcurrentSkipListSet<>(seedAddresses);
         int seedCount = unconfirmedSeeds.size();
         BooleanSupplier hasMajority = () -> 2 * unconfirmedSeeds.size() < seedCount;
@@ -90,6 +98,7 @@ record ClusterDiscovery(
             unconfirmedSeeds.remove(response.address());
             knownAddresses.addAll(description.replicaAddresses());
         }
+        layout.sets().forEach(set -> set.nodes().forEach(node -> knownAddresses.add(node.address())));
         unconfirmedSeeds.removeAll(knownAddresses);
         if (hasMajority.getAsBoolean()) return CompletableFuture.completedFuture(null);
         return CompletableFuture.allOf(answeringSeeds.stream()
@@ -125,12 +134,12 @@ record ClusterDiscovery(
                 .exceptionally(failure -> List.of());
     }
 
-    private void runAttempt(CompletableFuture<List<ClusterDescription>> result, String previousFailure) {
+    private void runAttempt(CompletableFuture<StoreLayout> result, String previousFailure) {
         if (result.isDone()) return;
-        describeSets().whenComplete((sets, failure) -> {
+        findLayout().whenComplete((layout, failure) -> {
             Throwable cause = failure == null ? null : Throwables.getRootCause(failure);
             if (cause == null) {
-                result.complete(sets);
+                result.complete(layout);
             } else if (cause instanceof InvalidSeedsException) {
                 result.completeExceptionally(cause);
             } else if (!result.isDone()) {
@@ -152,7 +161,39 @@ record ClusterDiscovery(
                 .handle((description, failure) -> new SeedResponse(address, description, failure));
     }
 
-    private static CompletableFuture<List<ClusterDescription>> mergeResponses(List<SeedResponse> responses) {
+    private static CompletableFuture<StoreLayout> mergeResponses(List<SeedResponse> responses) {
+        return responses.stream()
+                .map(SeedResponse::description)
+                .filter(Objects::nonNull)
+                .map(ClusterDescription::findStoredLayout)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(StoreLayout::version))
+                .map(layout -> addCurrentNodes(layout, responses))
+                .orElseGet(() -> combineInitialSets(responses));
+    }
+
+    /** A set's nodes may have been replaced since the layout was stored. A seed may also be of a set that has been removed. */
+    private static CompletableFuture<StoreLayout> addCurrentNodes(StoreLayout stored, List<SeedResponse> responses) {
+        StoreLayout layout = stored;
+        for (SeedResponse response : responses) {
+            ClusterDescription description = response.description();
+            if (description == null) continue;
+            ReplicaSetEntry set = layout.findSetById(description.layout().clusterId());
+            StoreLayout copy = description.findStoredLayout();
+            if (set != null) {
+                layout = layout.withSet(set.withNodes(Stream.concat(set.nodes().stream(), description.listNodes().stream())
+                        .distinct()
+                        .toList()));
+            } else if (copy == null || copy.clusterId() != layout.clusterId()) {
+                return CompletableFuture.failedFuture(new InvalidSeedsException(
+                        "the store nodes belong to different clusters: " + response.address()
+                                + " is in no replica set of the store with clusterId " + layout.clusterId()));
+            }
+        }
+        return CompletableFuture.completedFuture(layout);
+    }
+
+    private static CompletableFuture<StoreLayout> combineInitialSets(List<SeedResponse> responses) {
         SortedMap<Integer, ClusterDescription> descriptionsBySetIndex = new TreeMap<>();
         Map<Integer, String> addressesBySetIndex = new TreeMap<>();
         Throwable failure = null;
@@ -177,7 +218,7 @@ record ClusterDiscovery(
             setCount = description.replicaSet().count();
         }
         if (descriptionsBySetIndex.size() == setCount)
-            return CompletableFuture.completedFuture(List.copyOf(descriptionsBySetIndex.values()));
+            return CompletableFuture.completedFuture(createInitialLayout(List.copyOf(descriptionsBySetIndex.values())));
         return CompletableFuture.failedFuture(
                 failure != null
                         ? failure
@@ -185,12 +226,29 @@ record ClusterDiscovery(
                                 + descriptionsBySetIndex.keySet() + " of " + setCount));
     }
 
+    /** {@code sets} is ordered by index. The ID of several sets is a hash of theirs. */
+    private static StoreLayout createInitialLayout(List<ClusterDescription> sets) {
+        StoreLayout first = sets.get(0).layout();
+        Hasher hasher = Hashing.sha256().newHasher();
+        sets.forEach(set -> hasher.putLong(set.layout().clusterId()));
+        return new StoreLayout(
+                sets.size() == 1 ? first.clusterId() : hasher.hash().asLong() >>> 1 | 1,
+                first.groupCount(),
+                sets.stream()
+                        .map(set -> new ReplicaSetEntry(
+                                set.replicaSet().index(), set.layout().clusterId(), set.listNodes(), false))
+                        .toList(),
+                IntStream.range(0, first.getShardCount())
+                        .mapToObj(shard -> sets.get(0).replicaSet().getSetIndex(shard) * first.groupCount() + first.getGroup(shard))
+                        .toList());
+    }
+
     /** A node that was removed, or that lags, reports outdated replicas. */
     private static ClusterDescription mergeReplicas(ClusterDescription first, ClusterDescription second) {
         List<Endpoint> replicas = Stream.concat(first.replicas().stream(), second.replicas().stream())
                 .distinct()
                 .toList();
-        return new ClusterDescription(first.layout(), replicas, first.replicaSet());
+        return new ClusterDescription(first.layout(), replicas, first.replicaSet(), first.storedLayout());
     }
 
     /** Returns null if both descriptions can be of one store. */

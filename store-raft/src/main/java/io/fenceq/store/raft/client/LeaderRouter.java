@@ -200,7 +200,7 @@ final class LeaderRouter {
                 .anyMatch(leader -> leader != null && leader.node().equals(node));
     }
 
-    private void addNode(Endpoint replica) {
+    void addNode(Endpoint replica) {
         nodeByEndpoint.computeIfAbsent(replica, nodeFactory);
     }
 

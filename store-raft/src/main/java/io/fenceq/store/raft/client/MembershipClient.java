@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.LayoutCodec;
+import io.fenceq.store.StoreLayout;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -30,6 +33,8 @@ final class MembershipClient {
     private Consumer<MembershipView> viewListener = view -> {};
     private MembershipView view = new MembershipView(0, List.of());
     private long digest = ViewUpdate.EMPTY_DIGEST;
+    private long layoutDigest = ViewUpdate.EMPTY_DIGEST;
+    private @Nullable StoreLayout layout;
     private boolean isViewOutdated;
     private @Nullable Member lastMember;
     private long lastRequestId;
@@ -70,6 +75,8 @@ final class MembershipClient {
         if (update.baseDigest() == ViewUpdate.EMPTY_DIGEST) {
             memberByName.clear();
             digest = ViewUpdate.EMPTY_DIGEST;
+            layoutDigest = ViewUpdate.EMPTY_DIGEST;
+            layout = null;
         }
         isViewOutdated = update.baseDigest() != digest;
         if (isViewOutdated) return;
@@ -77,7 +84,13 @@ final class MembershipClient {
         for (Member member : update.updatedMembers()) {
             digest += computeDigest(member) - computeDigest(memberByName.put(member.name(), member));
         }
-        view = new MembershipView(update.version(), List.copyOf(memberByName.values()));
+        if (!update.layout().isEmpty()) {
+            layout = LayoutCodec.decode(update.layout().toByteArray());
+            digest -= layoutDigest;
+            layoutDigest = ViewUpdate.computeDigest(update.layout());
+            digest += layoutDigest;
+        }
+        view = new MembershipView(update.version(), List.copyOf(memberByName.values()), layout);
         viewListener.accept(view);
     }
 

@@ -1,5 +1,19 @@
 package io.fenceq.store.raft.client;
 
+import java.util.concurrent.TimeoutException;
+
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReplicaSetEntry;
+import io.fenceq.store.RetryingSlotStore;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.SlotStore;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -44,28 +58,23 @@ public final class RaftShardStream implements ShardStream {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(15);
 
     private final EventLoop eventLoop;
-    private final Store store;
+    private final ShardedStore store;
+    private final SlotStore slotStore;
+    private final Map<Long, Group> groupsByLogId = new ConcurrentHashMap<>();
 
-    /** Numbered as in the layout. */
-    private final List<Group> groups = new ArrayList<>();
-
-    /** {@code seedAddresses} must include a running node of each replica set, and satisfy {@link ClusterDiscovery}. */
+    /** {@code seedAddresses} must satisfy {@link ClusterDiscovery}. */
     public static RaftShardStream connect(TransportSecurity security, List<String> seedAddresses, String clientName)
             throws IOException, InterruptedException {
         EventLoop eventLoop = EventLoops.createEventLoop("fenceq-stream");
         try {
-            List<ClusterDescription> sets = StoreAdmin.retryCall(
-                    CONNECT_TIMEOUT,
-                    new ClusterDiscovery(eventLoop, security, seedAddresses, clientName)::describeSets);
-            List<RaftStoreClient> clients = CompletableFuture.supplyAsync(
-                            () -> sets.stream()
-                                    .map(set ->
-                                            new RaftStoreClient(eventLoop, security, set, seedAddresses, clientName))
-                                    .toList(),
-                            eventLoop)
-                    .join();
-            var stream = new RaftShardStream(eventLoop, clients);
-            stream.checkBinding(sets);
+            StoreLayout layout = StoreAdmin.retryCall(
+                    CONNECT_TIMEOUT, new ClusterDiscovery(eventLoop, security, seedAddresses, clientName)::findLayout);
+            var stream = new RaftShardStream(
+                    eventLoop,
+                    CompletableFuture.supplyAsync(
+                                    () -> new ShardedStore(eventLoop, security, seedAddresses, clientName, layout), eventLoop)
+                            .join());
+            if (layout.version() == 0) stream.checkBinding();
             return stream;
         } catch (IOException | InterruptedException | RuntimeException e) {
             EventLoops.stopEventLoop(eventLoop);
@@ -73,12 +82,15 @@ public final class RaftShardStream implements ShardStream {
         }
     }
 
-    private RaftShardStream(EventLoop eventLoop, List<RaftStoreClient> sets) {
+    private RaftShardStream(EventLoop eventLoop, ShardedStore store) {
         this.eventLoop = eventLoop;
-        store = sets.size() == 1 ? sets.get(0) : new ShardedStore(List.copyOf(sets));
-        for (RaftStoreClient set : sets) {
-            for (int index = 0; index < set.getLayout().groupCount(); index++) groups.add(new Group(set, index));
-        }
+        this.store = store;
+        slotStore = new RetryingSlotStore(store, eventLoop);
+    }
+
+    /** Returns a store that shares this stream's connections and layout. */
+    public SlotStore getSlotStore() {
+        return slotStore;
     }
 
     @Override
@@ -87,47 +99,57 @@ public final class RaftShardStream implements ShardStream {
     }
 
     @Override
-    public RowPage readRows(int shard, byte[] cursor, long minLogIndex) throws IOException, InterruptedException {
-        Group group = getGroup(shard);
+    public StoreLayout readLayout() throws IOException, InterruptedException {
+        return LayoutRow.readLayout(slotStore);
+    }
+
+    @Override
+    public LogPosition readEndPosition(int groupIndex) throws IOException, InterruptedException {
+        Group group = getGroup(groupIndex);
+        return group.callLeader(Messages.READ_END_POSITION, body -> {}, group::decodePosition);
+    }
+
+    @Override
+    public RowPage readRows(ShardLocation location, byte[] cursor, long minLogIndex) throws IOException, InterruptedException {
+        Group group = getGroup(location.group());
         NANOSECONDS.sleep(group.nextPageNanos - System.nanoTime());
         long startNanos = System.nanoTime();
         group.measureCommitLatency();
-        StreamChunk result = StoreAdmin.retryCall(TIMEOUT, () -> group.requestRows(shard, cursor, minLogIndex));
+        StreamChunk result = StoreAdmin.retryCall(TIMEOUT, () -> group.requestRows(location.slot(), cursor, minLogIndex));
         long endNanos = System.nanoTime();
         group.nextPageNanos = endNanos + group.throttle.computePauseNanos(endNanos - startNanos);
-        return createPage(shard, result, minLogIndex);
+        return createPage(group, result, minLogIndex);
     }
 
     /** The first request goes alone, because it may make the leader renew its snapshot. */
     @Override
-    public List<RowPage> readFirstPages(List<Integer> shards, long minLogIndex)
+    public List<RowPage> readFirstPages(List<ShardLocation> locations, long minLogIndex)
             throws IOException, InterruptedException {
         byte[] cursor = {};
-        List<RowPage> pages = new ArrayList<>(List.of(readRows(shards.get(0), cursor, minLogIndex)));
-        List<CompletableFuture<StreamChunk>> results = shards.stream()
+        List<RowPage> pages = new ArrayList<>(List.of(readRows(locations.get(0), cursor, minLogIndex)));
+        Group group = getGroup(locations.get(0).group());
+        List<CompletableFuture<StreamChunk>> results = locations.stream()
                 .skip(1)
-                .map(shard -> getGroup(shard).requestRows(shard, cursor, minLogIndex))
+                .map(location -> group.requestRows(location.slot(), cursor, minLogIndex))
                 .toList();
         for (CompletableFuture<StreamChunk> result : results) {
-            int shard = shards.get(pages.size());
             try {
-                pages.add(createPage(shard, result.get(), minLogIndex));
+                pages.add(createPage(group, result.get(), minLogIndex));
             } catch (ExecutionException timeout) {
-                pages.add(readRows(shard, cursor, minLogIndex));
+                pages.add(readRows(locations.get(pages.size()), cursor, minLogIndex));
             }
         }
         return pages;
     }
 
-    private RowPage createPage(int shard, StreamChunk result, long minLogIndex) throws StreamGapException {
+    private static RowPage createPage(Group group, StreamChunk result, long minLogIndex) throws StreamGapException {
         // The leader has taken this snapshot after a write of its own.
         if (result.index() < minLogIndex) {
-            throw new StreamGapException("the reader is at log index " + minLogIndex + ", but the log of shard " + shard
-                    + " ends at " + result.index());
+            throw new StreamGapException("the reader is at log index " + minLogIndex + ", but the log ends at " + result.index());
         }
         ExportChunk chunk = result.chunk();
         return new RowPage(
-                new LogPosition(getGroup(shard).logId, result.term(), result.index()),
+                new LogPosition(group.logId, result.term(), result.index()),
                 chunk.lease(),
                 chunk.rows(),
                 chunk.nextKey());
@@ -138,9 +160,7 @@ public final class RaftShardStream implements ShardStream {
         BitSet shards = new BitSet();
         after.leasesByShard().keySet().forEach(shards::set);
         LogPosition start = after.log();
-        if (shards.stream().anyMatch(shard -> getGroup(shard).logId != start.logId()))
-            throw new StreamGapException("the reader's position is of another store, or its shards have moved");
-        Group group = getGroup(shards.nextSetBit(0));
+        Group group = getGroupOfLog(start.logId());
         LoggedOperations result = group.callLeader(
                 Messages.READ_COMMITS,
                 body -> body.writeLong(start.term())
@@ -155,20 +175,26 @@ public final class RaftShardStream implements ShardStream {
 
     @Override
     public void retainCommits(long readerId, int groupIndex, long logIndex) {
-        Group group = groups.get(groupIndex);
-        eventLoop.execute(
-                () -> group.set.broadcastFrame(Messages.startFrame(Messages.RETAIN_COMMITS, Messages.NO_REQUEST_ID)
-                        .writeInt(group.index)
-                        .writeLong(readerId)
-                        .writeLong(logIndex)));
+        Group group = findGroup(groupIndex);
+        if (group == null) return;
+        eventLoop.execute(() -> {
+            RaftStoreClient client = store.findClientById(group.setId);
+            if (client == null) return;
+            client.broadcastFrame(Messages.startFrame(Messages.RETAIN_COMMITS, Messages.NO_REQUEST_ID)
+                    .writeInt(group.index)
+                    .writeLong(readerId)
+                    .writeLong(logIndex));
+        });
     }
 
     @Override
-    public Optional<List<LogPosition>> takeCut() throws InterruptedException {
+    public Optional<List<LogPosition>> takeCut() throws IOException, InterruptedException {
+        readLayout();
+        List<Group> groups = listGroups();
         try {
             List<GroupLeader> leaders = eventLoop
                     .submit(() -> groups.stream()
-                            .flatMap(group -> group.set.findLeader(group.index).stream())
+                            .flatMap(group -> Optional.ofNullable(store.findClientById(group.setId)).flatMap(client -> client.findLeader(group.index)).stream())
                             .toList())
                     .get();
             if (leaders.size() < groups.size()) return Optional.empty();
@@ -176,7 +202,7 @@ public final class RaftShardStream implements ShardStream {
                     .sendRequest(
                             Messages.TAKE_CUT,
                             body -> Lists.writeList(body, leaders, leader -> leader.encode(body)),
-                            this::decodeCut)
+                            body -> decodeCut(groups, body))
                     .get();
         } catch (ExecutionException timeout) {
             return Optional.empty();
@@ -189,59 +215,78 @@ public final class RaftShardStream implements ShardStream {
         EventLoops.stopEventLoop(eventLoop);
     }
 
-    private Group getGroup(int shard) {
-        return groups.get(getLayout().getGroup(shard));
+    private @Nullable Group findGroup(int groupIndex) {
+        StoreLayout layout = getLayout();
+        ReplicaSetEntry set = layout.findSet(layout.getSetIndex(groupIndex));
+        if (set == null) return null;
+        int index = groupIndex % layout.groupsPerSet();
+        long logId = Hashing.sha256().newHasher().putLong(set.id()).putInt(index).hash().asLong();
+        return groupsByLogId.computeIfAbsent(logId, unused -> new Group(set.id(), index, logId));
+    }
+
+    private List<Group> listGroups() {
+        return getLayout().listGroups().stream()
+                .map(this::findGroup)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private Group getGroup(int groupIndex) throws IOException, InterruptedException {
+        if (findGroup(groupIndex) == null) readLayout();
+        Group group = findGroup(groupIndex);
+        if (group == null) throw new StreamGapException("the replica set of group " + groupIndex + " has been removed");
+        return group;
+    }
+
+    private Group getGroupOfLog(long logId) throws IOException, InterruptedException {
+        Group known = groupsByLogId.get(logId);
+        if (known != null && getLayout().findSetById(known.setId) != null) return known;
+        readLayout();
+        return listGroups().stream()
+                .filter(group -> group.logId == logId)
+                .findFirst()
+                .orElseThrow(() ->
+                        new StreamGapException("the reader's position is of another store, or of a removed replica set"));
     }
 
     /** Unlike a broker, a reader binds no set. */
-    private void checkBinding(List<ClusterDescription> sets) throws IOException, InterruptedException {
-        long clusterId = ShardedStore.computeClusterId(
-                sets.stream().map(ClusterDescription::layout).toList());
-        List<WriteOperation> probe = List.of(WriteOperation.createLeaseProbe(ReplicaSet.IDENTITY_SHARD));
-        for (ClusterDescription set : sets) {
-            Group group = groups.get(set.replicaSet().index() * set.layout().groupCount());
-            // The cast fails for an unknown result, so that the probe is repeated.
-            WriteResult.Fenced result = StoreAdmin.retryCall(
-                    TIMEOUT,
-                    () -> group.sendRequest(
-                                    Messages.WRITE,
-                                    body -> WriteCodec.encodeRequest(probe, body),
-                                    WriteCodec::decodeResults)
-                            .thenApply(results -> (WriteResult.Fenced) results.get(0)));
-            if (ShardedStore.isBoundToOtherSets(result.lease(), clusterId))
-                throw ShardedStore.createBindingError(set.replicaSet());
+    private void checkBinding() throws IOException, InterruptedException {
+        StoreLayout layout = getLayout();
+        for (ReplicaSetEntry set : layout.sets()) {
+            LeaseRecord lease = slotStore.readLease(LayoutRow.getLocation(layout, set.index()));
+            if (LayoutRow.isBoundToOtherStore(lease, layout.clusterId()))
+                throw ShardedStore.createBindingError(layout, set.index());
         }
     }
 
-    private Optional<List<LogPosition>> decodeCut(ByteBuf body) {
+    private static Optional<List<LogPosition>> decodeCut(List<Group> groups, ByteBuf body) {
         if (body.readInt() != groups.size()) return Optional.empty();
         return Optional.of(groups.stream()
-                .map(group -> new LogPosition(group.logId, body.readLong(), body.readLong()))
+                .map(group -> group.decodePosition(body))
                 .toList());
     }
 
     private final class Group {
-        final RaftStoreClient set;
+        final long setId;
         final int index;
         final long logId;
         final StreamThrottle throttle = new StreamThrottle();
-        long nextPageNanos = System.nanoTime();
+        volatile long nextPageNanos = System.nanoTime();
         private CompletableFuture<?> measurement = CompletableFuture.completedFuture(true);
 
-        /** {@code index} is that within {@code set}. */
-        Group(RaftStoreClient set, int index) {
-            this.set = set;
+        /** {@code index} is that within the set. */
+        Group(long setId, int index, long logId) {
+            this.setId = setId;
             this.index = index;
-            logId = Hashing.sha256()
-                    .newHasher()
-                    .putLong(set.getLayout().clusterId())
-                    .putInt(index)
-                    .hash()
-                    .asLong();
+            this.logId = logId;
+        }
+
+        LogPosition decodePosition(ByteBuf body) {
+            return new LogPosition(logId, body.readLong(), body.readLong());
         }
 
         /** Times an empty write beside the next page, unless the previous one is still running. */
-        void measureCommitLatency() {
+        synchronized void measureCommitLatency() {
             if (!measurement.isDone()) return;
             long startNanos = System.nanoTime();
             measurement = sendRequest(Messages.WRITE, body -> WriteCodec.encodeRequest(List.of(), body), body -> true)
@@ -257,12 +302,20 @@ public final class RaftShardStream implements ShardStream {
 
         <T> T callLeader(byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder)
                 throws IOException, InterruptedException {
-            return StoreAdmin.retryCall(TIMEOUT, () -> sendRequest(type, encoder, decoder));
+            try {
+                return StoreAdmin.retryCall(TIMEOUT, () -> sendRequest(type, encoder, decoder));
+            } catch (IOException e) {
+                if (readLayout().findSetById(setId) != null) throw e;
+                throw new StreamGapException("a replica set was removed before its commits had been read");
+            }
         }
 
         <T> CompletableFuture<T> sendRequest(byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
-            return CompletableFuture.completedFuture(set)
-                    .thenComposeAsync(client -> client.sendRequest(type, index, encoder, decoder), eventLoop);
+            return CompletableFuture.completedFuture(setId)
+                    .thenComposeAsync(
+                            id -> Objects.requireNonNull(store.findClientById(id), "the replica set has been removed")
+                                    .sendRequest(type, index, encoder, decoder),
+                            eventLoop);
         }
     }
 }

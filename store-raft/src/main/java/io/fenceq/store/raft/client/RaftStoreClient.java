@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.transport.Endpoint;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -74,7 +76,7 @@ public final class RaftStoreClient implements Store {
     private boolean isClosed;
 
     /**
-     * Reads the layout from {@code seedAddresses} (host:port, at least one per replica set), retrying without a time limit.
+     * Reads the layout from {@code seedAddresses} (host:port; at least one per replica set, unless sets have been added or removed), retrying without a time limit.
      * The result fails if the sets do not form one store. It
      * completes on {@code eventLoop}; cancel it to stop.
      *
@@ -85,60 +87,42 @@ public final class RaftStoreClient implements Store {
             EventLoop eventLoop, TransportSecurity security, List<String> seedAddresses, String clientName) {
         if (seedAddresses.isEmpty()) throw new IllegalArgumentException("at least one store address is required");
         seedAddresses.forEach(Addresses::parseAddress);
-        var discovery = new ClusterDiscovery(eventLoop, security, seedAddresses, clientName).waitForSets();
+        var discovery = new ClusterDiscovery(eventLoop, security, seedAddresses, clientName).waitForLayout();
         var result = new CompletableFuture<Store>();
         result.whenComplete((store, failure) -> discovery.cancel(false));
         discovery.whenCompleteAsync(
-                (sets, failure) -> {
-                    if (failure != null) {
-                        result.completeExceptionally(failure);
-                    } else {
-                        combineSets(
-                                eventLoop,
-                                sets.stream()
-                                        .<Store>map(set -> new RaftStoreClient(
-                                                eventLoop, security, set, seedAddresses, clientName))
-                                        .toList(),
-                                result);
-                    }
+                (layout, failure) -> {
+                    if (failure != null) result.completeExceptionally(failure);
+                    else new ShardedStore(eventLoop, security, seedAddresses, clientName, layout).bindSets(result);
                 },
                 eventLoop);
         return result;
-    }
-
-    /** Completes {@code result} with one store over {@code sets}, and closes them if it fails or is cancelled. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
-    private static void combineSets(EventLoop eventLoop, List<Store> sets, CompletableFuture<Store> result) {
-        result.whenCompleteAsync(
-                (store, failure) -> {
-                    if (failure != null) sets.forEach(Store::close);
-                },
-                eventLoop);
-        if (sets.size() == 1) result.complete(sets.get(0));
-        else new ShardedStore(sets).verifyIdentity(result);
     }
 
     /** Returns a client for the shards of one replica set, which its nodes serve in spite of their recovery locks. */
     public static CompletableFuture<Store> connectForRecovery(
             EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster) {
         return CompletableFuture.supplyAsync(
-                () -> new RaftStoreClient(eventLoop, security, cluster, List.of(), Messages.RECOVERY_CLIENT_NAME),
+                () -> new RaftStoreClient(
+                        eventLoop, security, cluster.layout(), cluster.replicas(), List.of(), Messages.RECOVERY_CLIENT_NAME),
                 eventLoop);
     }
 
+    /** {@code layout} has the ID and the group count of one replica set. */
     RaftStoreClient(
             EventLoop eventLoop,
             TransportSecurity security,
-            ClusterDescription cluster,
+            StoreLayout layout,
+            List<Endpoint> replicas,
             List<String> seedAddresses,
             String clientName) {
         this.eventLoop = eventLoop;
-        layout = cluster.layout();
+        this.layout = layout;
         Handshake handshake = new Handshake(Purpose.STORE_CLIENT, 0, layout.clusterId(), clientName);
         NodeConnection.Listener listener = new NodeListener();
         router = new LeaderRouter(
                 layout.groupCount(),
-                cluster.replicas(),
+                replicas,
                 seedAddresses,
                 endpoint -> new NodeConnection(eventLoop, security, endpoint, handshake, listener));
         membership = new MembershipClient(router::broadcastFrame);
@@ -248,6 +232,11 @@ public final class RaftStoreClient implements Store {
     Optional<GroupLeader> findLeader(int group) {
         return Optional.ofNullable(router.getLeader(group))
                 .map(node -> new GroupLeader(node.getEndpoint(), layout.clusterId(), group));
+    }
+
+    /** Connects to further nodes that may be replicas. */
+    void addReplicas(List<Endpoint> replicas) {
+        replicas.forEach(router::addNode);
     }
 
     /** Sends {@code frame} to every connected replica. */

@@ -1,5 +1,15 @@
 package io.fenceq.store.raft.client;
 
+import io.fenceq.store.LayoutCodec;
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.MutationReader;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReplicaSetEntry;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.StoreLayout;
+import java.util.Arrays;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -38,27 +48,30 @@ public final class RaftStoreExporter implements StoreExporter {
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(3);
     private static final String CLIENT_NAME = "backup";
 
-    private record GroupId(int setIndex, int group) {}
 
     private record NodeId(Endpoint endpoint, long clusterId) {}
 
-    private record Export(NodeId node, int group, long id, int firstShard) {}
+    private record Export(NodeId node, int group, long id) {}
 
     private final EventLoop eventLoop = EventLoops.createEventLoop("fenceq-export");
     private final TransportSecurity security;
-    private final List<ClusterDescription> sets;
+    private final StoreLayout layout;
     private final Map<NodeId, AdminConnection> connectionsByNode = new HashMap<>();
-    private final Map<GroupId, Export> exportsByGroup = new HashMap<>();
+    private final Map<Integer, Export> exportsByGroup = new HashMap<>();
     private long keepAliveNanos;
 
-    /** {@code seedAddresses} must include a running node of each replica set, and satisfy {@link ClusterDiscovery}. */
+    /** That of the snapshots. */
+    private StoreLayout exportedLayout;
+
+    /** {@code seedAddresses} must satisfy {@link ClusterDiscovery}. */
     public RaftStoreExporter(TransportSecurity security, List<String> seedAddresses)
             throws IOException, InterruptedException {
         this.security = security;
         try {
-            sets = StoreAdmin.retryCall(
+            layout = StoreAdmin.retryCall(
                     CONNECT_TIMEOUT,
-                    new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::describeSets);
+                    new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::findLayout);
+            exportedLayout = layout;
         } catch (IOException | InterruptedException e) {
             close();
             throw e;
@@ -67,21 +80,29 @@ public final class RaftStoreExporter implements StoreExporter {
 
     @Override
     public int getShardCount() {
-        return sets.get(0).layout().getShardCount();
+        return layout.getShardCount();
     }
 
     @Override
     public LeaseRecord exportShard(int shard, ChunkConsumer consumer) throws IOException, InterruptedException {
         if (exportsByGroup.isEmpty()) {
             openExports();
-            checkBinding();
+            readIdentities();
             keepAliveNanos = System.nanoTime();
         }
-        Export export = requireNonNull(exportsByGroup.get(getGroupId(shard)));
+        // If the snapshots have a seal, they also have the complete copy that it names.
+        ShardLocation location = exportedLayout.getLocation(shard);
         byte[] nextKey = {};
         while (true) {
             keepExportsAlive();
-            ExportChunk chunk = readChunk(export, shard, nextKey);
+            ExportChunk chunk = readChunk(getExport(location.group()), location.slot(), nextKey);
+            ShardLocation target = Seals.findTarget(chunk.lease());
+            if (target != null) {
+                location = target;
+                continue;
+            }
+            if (Seals.isSealed(chunk.lease()) || (location.slot() != shard && chunk.lease().epoch() == 0))
+                throw new IOException("the store has lost " + location + "; run `fenceq store recover`");
             consumer.acceptChunk(chunk.rows());
             nextKey = chunk.nextKey();
             if (nextKey.length == 0) return chunk.lease();
@@ -93,23 +114,34 @@ public final class RaftStoreExporter implements StoreExporter {
         EventLoops.stopEventLoop(eventLoop);
     }
 
-    private void checkBinding() throws IOException, InterruptedException {
-        long clusterId = ShardedStore.computeClusterId(
-                sets.stream().map(ClusterDescription::layout).toList());
-        for (ClusterDescription set : sets) {
-            Export export = requireNonNull(
-                    exportsByGroup.get(new GroupId(set.replicaSet().index(), 0)));
-            LeaseRecord lease =
-                    readChunk(export, ReplicaSet.IDENTITY_SHARD, new byte[0]).lease();
-            if (ShardedStore.isBoundToOtherSets(lease, clusterId))
-                throw ShardedStore.createBindingError(set.replicaSet());
+    private Export getExport(int group) throws IOException {
+        ReplicaSetEntry set = exportedLayout.findSet(layout.getSetIndex(group));
+        Export export = exportsByGroup.get(group);
+        if (set == null || export == null || export.node().clusterId() != set.id())
+            throw new IOException("a replica set was added as the backup began; start the backup again");
+        return export;
+    }
+
+    /** Checks that the sets belong together, and reads the layout. */
+    private void readIdentities() throws IOException, InterruptedException {
+        for (ReplicaSetEntry set : layout.sets()) {
+            Export export = requireNonNull(exportsByGroup.get(LayoutRow.getLocation(layout, set.index()).group()));
+            ExportChunk chunk = readChunk(export, LayoutRow.SLOT, new byte[0]);
+            if (LayoutRow.isBoundToOtherStore(chunk.lease(), layout.clusterId()))
+                throw ShardedStore.createBindingError(layout, set.index());
+            byte[] encoded = chunk.rows().getEncoded();
+            MutationReader row = new Mutations(encoded).createReader();
+            if (set.index() == 0 && row.readNext()) {
+                exportedLayout = LayoutCodec.decode(
+                        Arrays.copyOfRange(encoded, row.getValueOffset(), row.getValueOffset() + row.getValueLength()));
+            }
         }
     }
 
     /** The other groups are idle while one large shard is read. */
     private void keepExportsAlive() throws IOException, InterruptedException {
         if (System.nanoTime() - keepAliveNanos < KEEP_ALIVE_INTERVAL.toNanos()) return;
-        for (Export export : exportsByGroup.values()) readChunk(export, export.firstShard(), new byte[0]);
+        for (Export export : exportsByGroup.values()) readChunk(export, LayoutRow.SLOT, new byte[0]);
         keepAliveNanos = System.nanoTime();
     }
 
@@ -125,20 +157,11 @@ public final class RaftStoreExporter implements StoreExporter {
         return StoreAdmin.retryCall(TIMEOUT, () -> sendRequest(export.node(), request));
     }
 
-    private GroupId getGroupId(int shard) {
-        int setIndex = sets.get(0).replicaSet().getSetIndex(shard);
-        return new GroupId(setIndex, sets.get(setIndex).layout().getGroup(shard));
-    }
-
     private void openExports() throws IOException, InterruptedException {
-        Map<GroupId, Integer> firstShardsByGroup = new HashMap<>();
-        for (int shard = 0; shard < getShardCount(); shard++) firstShardsByGroup.putIfAbsent(getGroupId(shard), shard);
-        for (int index = 0; index < sets.size(); index++)
-            firstShardsByGroup.putIfAbsent(new GroupId(index, 0), ReplicaSet.IDENTITY_SHARD);
         for (int tryCount = 1; exportsByGroup.isEmpty(); tryCount++) {
             // No group is paused until all have a leader, and a connection to it.
-            Map<GroupId, NodeId> leadersByGroup = new HashMap<>();
-            for (GroupId id : firstShardsByGroup.keySet()) leadersByGroup.put(id, findLeader(id));
+            Map<Integer, NodeId> leadersByGroup = new HashMap<>();
+            for (int id : layout.listGroups()) leadersByGroup.put(id, findLeader(id));
             long pauseId = ThreadLocalRandom.current().nextLong() | 1;
             try {
                 var unused = callLeaders(
@@ -148,9 +171,7 @@ public final class RaftStoreExporter implements StoreExporter {
                                 id,
                                 new Export(
                                         requireNonNull(leadersByGroup.get(id)),
-                                        id.group(),
-                                        exportId,
-                                        requireNonNull(firstShardsByGroup.get(id)))));
+                                        id % layout.groupsPerSet(), exportId)));
             } catch (ExecutionException e) {
                 if (tryCount == MAX_SNAPSHOT_TRIES)
                     throw new IOException(Throwables.getRootCause(e).getMessage(), e);
@@ -159,31 +180,31 @@ public final class RaftStoreExporter implements StoreExporter {
         }
     }
 
-    private NodeId findLeader(GroupId id) throws IOException, InterruptedException {
-        ClusterDescription set = sets.get(id.setIndex());
+    private NodeId findLeader(int id) throws IOException, InterruptedException {
+        ReplicaSetEntry set = requireNonNull(layout.findSet(layout.getSetIndex(id)));
         try {
             return StoreAdmin.retryCall(
                     TIMEOUT,
-                    () -> StoreAdmin.getFirstResult(set.replicas(), replica -> {
-                        var node = new NodeId(replica, set.layout().clusterId());
+                    () -> StoreAdmin.getFirstResult(ShardedStore.listEndpoints(set), replica -> {
+                        var node = new NodeId(replica, set.id());
                         return sendRequest(node, createRequest(Messages.PAUSE_WRITES, id, 0, body -> node));
                     }));
         } catch (IOException e) {
             throw new IOException(
-                    "group " + id.group() + " of replica set " + id.setIndex() + " has no leader: " + e.getMessage(),
+                    "group " + id % layout.groupsPerSet() + " of replica set " + set.index() + " has no leader: " + e.getMessage(),
                     e);
         }
     }
 
-    private static <T> Request<T> createRequest(byte type, GroupId id, long pauseId, Function<ByteBuf, T> decoder) {
-        return new Request<>(type, body -> body.writeInt(id.group()).writeLong(pauseId), decoder, TIMEOUT);
+    private <T> Request<T> createRequest(byte type, int id, long pauseId, Function<ByteBuf, T> decoder) {
+        return new Request<>(type, body -> body.writeInt(id % layout.groupsPerSet()).writeLong(pauseId), decoder, TIMEOUT);
     }
 
-    private <T> Map<GroupId, T> callLeaders(Map<GroupId, NodeId> leadersByGroup, Function<GroupId, Request<T>> requests)
+    private <T> Map<Integer, T> callLeaders(Map<Integer, NodeId> leadersByGroup, Function<Integer, Request<T>> requests)
             throws ExecutionException, InterruptedException {
-        Map<GroupId, CompletableFuture<T>> callsByGroup = new HashMap<>();
+        Map<Integer, CompletableFuture<T>> callsByGroup = new HashMap<>();
         leadersByGroup.forEach((id, node) -> callsByGroup.put(id, sendRequest(node, requests.apply(id))));
-        Map<GroupId, T> resultsByGroup = new HashMap<>();
+        Map<Integer, T> resultsByGroup = new HashMap<>();
         for (var call : callsByGroup.entrySet())
             resultsByGroup.put(call.getKey(), call.getValue().get());
         return resultsByGroup;

@@ -1,83 +1,138 @@
 package io.fenceq.store.raft.client;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LayoutCodec;
+
+import io.fenceq.store.LayoutRow;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
-import io.fenceq.store.raft.rpc.ReplicaSet;
+import io.fenceq.transport.Endpoint;
+import io.fenceq.transport.TransportSecurity;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Presents the groups of several replica sets as one store, numbered set by set. See journal/scale.md. */
+/** Presents the groups of the replica sets of a layout as one store, numbered set by set. See journal/scale.md. */
+@SuppressWarnings("FutureReturnValueIgnored") // The scheduled tasks and the clean-up cannot fail.
 final class ShardedStore implements Store {
-    private final List<Store> sets;
+    /** After this time, every request to a removed set has had its callback. */
+    private static final long CLOSE_DELAY_MILLIS = 2 * RaftStoreClient.REQUEST_TIMEOUT_MILLIS;
+
+    private final EventLoop eventLoop;
+    private final TransportSecurity security;
+    private final List<String> seedAddresses;
+    private final String clientName;
     private final int groupsPerSet;
-    private final StoreLayout layout;
+    private final @Nullable RaftStoreClient[] clientsBySetIndex = new RaftStoreClient[ReplicaSetEntry.MAX_COUNT];
+    private final List<RaftStoreClient> removedClients = new ArrayList<>();
+    private volatile StoreLayout layout;
+    private boolean isClosed;
 
-    /** {@code sets} is ordered by index, and all have the same numbers of shards and groups. */
-    ShardedStore(List<Store> sets) {
-        this.sets = sets;
-        StoreLayout first = sets.get(0).getLayout();
-        groupsPerSet = first.groupCount();
-        var mapping = new ReplicaSet(0, sets.size());
-        layout = new StoreLayout(
-                computeClusterId(sets.stream().map(Store::getLayout).toList()),
-                groupsPerSet * sets.size(),
-                IntStream.range(0, first.getShardCount())
-                        .mapToObj(shard -> mapping.getSetIndex(shard) * groupsPerSet + first.getGroup(shard))
-                        .toList());
+    ShardedStore(
+            EventLoop eventLoop,
+            TransportSecurity security,
+            List<String> seedAddresses,
+            String clientName,
+            StoreLayout layout) {
+        this.eventLoop = eventLoop;
+        this.security = security;
+        this.seedAddresses = seedAddresses;
+        this.clientName = clientName;
+        this.layout = layout;
+        groupsPerSet = layout.groupsPerSet();
+        adoptLayout(layout);
     }
 
-    /** Returns the ID of a combination of sets, which owns the identity shard of each. {@code layouts} is ordered by set index. */
-    static long computeClusterId(List<StoreLayout> layouts) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        for (StoreLayout layout : layouts) hasher.putLong(layout.clusterId());
-        return hasher.hash().asLong() >>> 1 | 1;
+    static List<Endpoint> listEndpoints(ReplicaSetEntry set) {
+        return set.nodes().stream()
+                .map(node -> new Endpoint(node.name(), node.address()))
+                .toList();
     }
 
-    static boolean isBoundToOtherSets(LeaseRecord identityLease, long clusterId) {
-        return identityLease.epoch() != 0 && identityLease.owner() != clusterId;
-    }
-
-    static IOException createBindingError(ReplicaSet set) {
-        return new IOException("replica set " + set
+    static IOException createBindingError(StoreLayout layout, int setIndex) {
+        return new IOException("replica set " + setIndex + "/" + layout.sets().size()
                 + " has been used with other replica sets than those at the given store addresses");
     }
 
     /**
-     * Records in each set that it belongs to this combination of sets, and completes {@code result}. That fails if one
-     * belongs to another. Otherwise two brokers with different addresses could both own a shard, each in its own copy.
+     * Records in each set of an initial layout that it belongs to this combination of sets, and completes {@code result}. That fails if
+     * one belongs to another. Otherwise two brokers with different addresses could both own a shard, each in its own copy. A stored
+     * layout names its sets by their IDs. This store closes if {@code result} fails or is cancelled.
      */
-    void verifyIdentity(CompletableFuture<Store> result) {
-        var probe = WriteOperation.createLeaseProbe(ReplicaSet.IDENTITY_SHARD);
-        var claim = new WriteOperation.AcquireLease(ReplicaSet.IDENTITY_SHARD, layout.clusterId(), 0, "", 0);
+    void bindSets(CompletableFuture<Store> result) {
+        result.whenCompleteAsync(
+                (store, failure) -> {
+                    if (failure != null) close();
+                },
+                eventLoop);
+        if (layout.version() > 0) {
+            readCurrentLayout(result);
+            return;
+        }
+        if (layout.sets().size() == 1) {
+            result.complete(this);
+            return;
+        }
+        var probe = WriteOperation.createLeaseProbe(LayoutRow.SLOT);
+        var claim = LayoutRow.createBinding(layout.clusterId());
         // A claim is permanent, so a combination that is refused must not claim its unbound sets.
         writeIdentity(0, probe, result, () -> writeIdentity(0, claim, result, () -> result.complete(this)));
+    }
+
+    /** The seeds may have known only a copy, or set 0 may have been recovered without the other sets. */
+    private void readCurrentLayout(CompletableFuture<Store> result) {
+        write(0, List.of(WriteOperation.createLeaseProbe(LayoutRow.SLOT)), probes -> {
+            if (!(probes.get(0) instanceof WriteResult.Fenced probe)) {
+                readCurrentLayout(result);
+                return;
+            }
+            var get = new ReadOperation.Get(
+                    LayoutRow.SLOT, Long.MAX_VALUE, probe.lease().lastSequence(), List.of(LayoutRow.createKey()));
+            read(0, List.of(get), rows -> {
+                if (rows.get(0) instanceof ReadResult.Values row) adoptStoredLayout(row.values().get(0), result);
+                else readCurrentLayout(result);
+            });
+        });
+    }
+
+    private void adoptStoredLayout(byte @Nullable [] encoded, CompletableFuture<Store> result) {
+        try {
+            StoreLayout stored = encoded == null ? null : LayoutCodec.decode(encoded);
+            LayoutRow.checkNoLoss(stored, layout);
+            adoptLayout(Objects.requireNonNull(stored));
+            result.complete(this);
+        } catch (IOException | IllegalArgumentException e) {
+            result.completeExceptionally(e);
+        }
     }
 
     /** Sends {@code operation} to each set from {@code index} on, and fails {@code result} at one of another combination. */
     private void writeIdentity(
             int index, WriteOperation operation, CompletableFuture<Store> result, Runnable onSuccess) {
-        if (index == sets.size()) {
+        if (index == layout.sets().size()) {
             onSuccess.run();
             return;
         }
-        sets.get(index).write(0, List.of(operation), results -> {
+        write(index * groupsPerSet, List.of(operation), results -> {
             if (results.get(0) instanceof WriteResult.Fenced fenced
-                    && isBoundToOtherSets(fenced.lease(), layout.clusterId())) {
-                result.completeExceptionally(createBindingError(new ReplicaSet(index, sets.size())));
+                    && LayoutRow.isBoundToOtherStore(fenced.lease(), layout.clusterId())) {
+                result.completeExceptionally(createBindingError(layout, index));
             } else {
                 writeIdentity(results.contains(WriteResult.UNKNOWN) ? index : index + 1, operation, result, onSuccess);
             }
@@ -90,48 +145,89 @@ final class ShardedStore implements Store {
     }
 
     @Override
+    public void adoptLayout(StoreLayout newLayout) {
+        if (isClosed) return;
+        for (int index = 0; index < clientsBySetIndex.length; index++) {
+            RaftStoreClient client = clientsBySetIndex[index];
+            ReplicaSetEntry set = client == null ? null : newLayout.findSet(index);
+            if (client == null || (set != null && set.id() == client.getLayout().clusterId())) continue;
+            clientsBySetIndex[index] = null;
+            removedClients.add(client);
+            eventLoop.schedule(
+                    () -> {
+                        if (removedClients.remove(client)) client.close();
+                    },
+                    CLOSE_DELAY_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+        for (ReplicaSetEntry set : newLayout.sets()) {
+            RaftStoreClient client = clientsBySetIndex[set.index()];
+            if (client != null) {
+                if (!set.equals(layout.findSet(set.index()))) client.addReplicas(listEndpoints(set));
+                continue;
+            }
+            var shape = new StoreLayout(set.id(), groupsPerSet, List.of());
+            clientsBySetIndex[set.index()] =
+                    new RaftStoreClient(eventLoop, security, shape, listEndpoints(set), seedAddresses, clientName);
+        }
+        layout = newLayout;
+    }
+
+    /** Returns null if the layout has no set with {@code id}. */
+    @Nullable
+    RaftStoreClient findClientById(long id) {
+        ReplicaSetEntry set = layout.findSetById(id);
+        return set == null ? null : clientsBySetIndex[set.index()];
+    }
+
+    @Override
     public void write(int group, List<WriteOperation> operations, Consumer<List<WriteResult>> callback) {
-        sets.get(group / groupsPerSet).write(group % groupsPerSet, operations, callback);
+        RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
+        if (client != null) client.write(group % groupsPerSet, operations, callback);
+        else failLater(callback, Collections.nCopies(operations.size(), WriteResult.UNKNOWN));
     }
 
     @Override
     public void read(int group, List<ReadOperation> operations, Consumer<List<ReadResult>> callback) {
-        sets.get(group / groupsPerSet).read(group % groupsPerSet, operations, callback);
+        RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
+        if (client != null) client.read(group % groupsPerSet, operations, callback);
+        else failLater(callback, Collections.nCopies(operations.size(), ReadResult.UNAVAILABLE));
     }
 
     @Override
     public boolean isSpaceLow(int group) {
-        return sets.get(group / groupsPerSet).isSpaceLow(group % groupsPerSet);
+        RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
+        return client != null && client.isSpaceLow(group % groupsPerSet);
     }
 
     /** One set's recovery must not take the brokers out of service for the shards of the others. */
     @Override
     public boolean isWritable() {
-        return sets.stream().anyMatch(Store::isWritable);
+        return streamClients().anyMatch(Store::isWritable);
     }
 
     @Override
     public long getWallMillis(int group) {
-        return sets.get(group / groupsPerSet).getWallMillis(group % groupsPerSet);
+        RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
+        return client == null ? 0 : client.getWallMillis(group % groupsPerSet);
     }
 
     @Override
     public List<Integer> listNearGroups(String zone) {
-        return IntStream.range(0, sets.size())
-                .boxed()
-                .flatMap(index ->
-                        sets.get(index).listNearGroups(zone).stream().map(group -> index * groupsPerSet + group))
+        return layout.sets().stream()
+                .flatMap(set -> getClient(set.index()).listNearGroups(zone).stream()
+                        .map(group -> set.index() * groupsPerSet + group))
                 .toList();
     }
 
     @Override
     public OptionalInt findZonePriority(String zone) {
-        return sets.get(0).findZonePriority(zone);
+        return getClient(0).findZonePriority(zone);
     }
 
     @Override
     public String getLocalSlowReason() {
-        return sets.stream()
+        return streamClients()
                 .map(Store::getLocalSlowReason)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
@@ -140,21 +236,37 @@ final class ShardedStore implements Store {
 
     @Override
     public List<ReplicaStatus> getReplicaStatuses() {
-        return sets.stream().flatMap(set -> set.getReplicaStatuses().stream()).toList();
+        return streamClients().flatMap(set -> set.getReplicaStatuses().stream()).toList();
     }
 
     @Override
     public void sendHeartbeat(Member member, Consumer<MembershipView> callback) {
-        sets.get(0).sendHeartbeat(member, callback);
+        getClient(0).sendHeartbeat(member, callback);
     }
 
     @Override
     public void setViewListener(Consumer<MembershipView> listener) {
-        sets.get(0).setViewListener(listener);
+        getClient(0).setViewListener(listener);
     }
 
     @Override
     public void close() {
-        sets.forEach(Store::close);
+        isClosed = true;
+        Stream.concat(streamClients(), removedClients.stream()).forEach(Store::close);
+        removedClients.clear();
+    }
+
+    private RaftStoreClient getClient(int setIndex) {
+        return Objects.requireNonNull(clientsBySetIndex[setIndex]);
+    }
+
+    private Stream<RaftStoreClient> streamClients() {
+        return layout.sets().stream().map(set -> getClient(set.index()));
+    }
+
+    private <R> void failLater(Consumer<List<R>> callback, List<R> results) {
+        eventLoop.execute(() -> {
+            if (!isClosed) callback.accept(results);
+        });
     }
 }

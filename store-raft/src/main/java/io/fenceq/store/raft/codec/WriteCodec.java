@@ -45,13 +45,13 @@ public final class WriteCodec {
      * Checks untrusted bytes on the heap, without consuming them, and returns the operation count. The state machine can apply
      * every request that passes.
      *
-     * @throws IllegalArgumentException if {@code request} is malformed, too large, or names a shard of another group
+     * @throws IllegalArgumentException if {@code request} is malformed, too large, or could change a shard of another group
      */
     public static int validateRequest(ByteBuf request, IntPredicate isShardOfGroup) {
         List<WriteOperation> operations = decodeRequest(request.duplicate());
         long mutationBytes = 0;
         for (WriteOperation operation : operations) {
-            if (!isShardOfGroup.test(operation.shard())) {
+            if (!isShardOfGroup.test(operation.shard()) && !operation.equals(WriteOperation.createLeaseProbe(operation.shard()))) {
                 throw new IllegalArgumentException("shard " + operation.shard() + " is not in this store group");
             }
             if (operation instanceof WriteOperation.Commit commit) {

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.rpc;
 
+import com.google.protobuf.ByteString;
+
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +27,14 @@ public final class Lists {
 
     public static List<String> readStrings(ByteBuf input) {
         return readList(input, () -> Frames.readString(input));
+    }
+
+    public static ByteBuf writeBytes(ByteBuf output, ByteString bytes) {
+        return output.writeInt(bytes.size()).writeBytes(bytes.asReadOnlyByteBuffer());
+    }
+
+    public static ByteString readBytes(ByteBuf input) {
+        return ByteString.copyFrom(input.readSlice(input.readInt()).nioBuffer());
     }
 
     public static ByteBuf writeEndpoints(ByteBuf output, Collection<Endpoint> endpoints) {

@@ -80,6 +80,9 @@ public final class Messages {
      */
     public static final byte TAKE_CUT = 50;
 
+    /** Request to a leader: a group index (4 bytes). The reply is the term (8 bytes) and index (8) of its last committed entry. */
+    public static final byte READ_END_POSITION = 40;
+
     /** Lets the groups continue after a loss. Requires the recovery lock. The request and the reply are empty. */
     public static final byte ACCEPT_DATA_LOSS = 12;
 

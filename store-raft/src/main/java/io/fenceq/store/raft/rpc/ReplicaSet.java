@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.rpc;
 
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.ReplicaSetEntry;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.store.raft.codec.WriteCodec;
@@ -7,17 +10,17 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One of the independent Raft clusters over which a store spreads its shards. The mapping is part of the disk format.
+ * One of the independent Raft clusters over which a new store spreads its shards. This initial mapping is part of the disk format.
  *
  * @param index from 0; set 0 also serves the membership
  */
 public record ReplicaSet(int index, int count) {
     public static final ReplicaSet SINGLE = new ReplicaSet(0, 1);
 
-    /** Holds no rows. The owner of its lease, in group 0 of every set, identifies the store to which the set belongs. */
-    public static final int IDENTITY_SHARD = WriteCodec.MAX_SHARD_COUNT - 1;
+    /** The owner of its lease, in group 0 of every set, identifies the store to which the set belongs. */
+    public static final int IDENTITY_SHARD = LayoutRow.SLOT;
 
-    private static final int MAX_COUNT = 256;
+    private static final int MAX_COUNT = ReplicaSetEntry.MAX_COUNT;
     private static final Pattern TEXT_PATTERN = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
 
     public ReplicaSet {
@@ -36,7 +39,7 @@ public record ReplicaSet(int index, int count) {
         return new ReplicaSet(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
     }
 
-    /** Returns the index of the set that holds {@code shard}. */
+    /** Returns the index of the set in which {@code shard} starts. */
     public int getSetIndex(int shard) {
         return shard % count;
     }

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.server;
 
+import com.google.protobuf.ByteString;
+
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -152,7 +154,7 @@ public final class InMemoryStoreServer implements AutoCloseable {
                 }
                 case Messages.DESCRIBE_CLUSTER ->
                     connection.send(new ClusterDescription(
-                                    layout, List.of(new Endpoint(NODE_NAME, getAddress())), ReplicaSet.SINGLE)
+                                    layout, List.of(new Endpoint(NODE_NAME, getAddress())), ReplicaSet.SINGLE, ByteString.EMPTY)
                             .encode(Messages.startFrame(Messages.RESULT, requestId)));
                 case Messages.PING -> sendState(connection);
                 default ->

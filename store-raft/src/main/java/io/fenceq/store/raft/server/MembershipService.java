@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.server;
 
+import com.google.protobuf.ByteString;
+
 import io.fenceq.store.Member;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
@@ -55,6 +57,8 @@ final class MembershipService implements MemberRegistry.Listener {
 
     private long term = NodeState.NOT_LEADER;
     private long digest = ViewUpdate.EMPTY_DIGEST;
+    private ByteString layout = ByteString.EMPTY;
+    private boolean isLayoutChanged;
     private long publishedVersion;
     private long publishedDigest;
     private boolean hasPublishedInTerm;
@@ -78,6 +82,14 @@ final class MembershipService implements MemberRegistry.Listener {
         nextPublishMillis = nowMillis;
         termStartMillis = nowMillis;
         registry.getRegistrations().forEach(this::addPendingHeartbeat);
+    }
+
+    /** A new layout makes a new view, so that brokers with equal views have equal layouts. */
+    void setLayout(ByteString newLayout) {
+        if (newLayout.equals(layout)) return;
+        digest += ViewUpdate.computeDigest(newLayout) - ViewUpdate.computeDigest(layout);
+        layout = newLayout;
+        isLayoutChanged = true;
     }
 
     /** @throws IllegalArgumentException if the member would exceed {@link MemberRegistry#MAX_MEMBERS} */
@@ -112,7 +124,7 @@ final class MembershipService implements MemberRegistry.Listener {
                     term,
                     registry.getRegistrations().size());
         }
-        if (!hasPublishedInTerm || !changedNames.isEmpty()) {
+        if (!hasPublishedInTerm || !changedNames.isEmpty() || isLayoutChanged) {
             if (nowMillis < nextPublishMillis) return;
             nextPublishMillis = nowMillis + subscribers.size() / MAX_DELTAS_PER_MILLI;
             publishView();
@@ -176,7 +188,9 @@ final class MembershipService implements MemberRegistry.Listener {
                 updatedMembers.add(registration.getMember());
             }
         }
-        ViewUpdate delta = new ViewUpdate(publishedVersion, publishedDigest, removedNames, updatedMembers);
+        ByteString changedLayout = isLayoutChanged ? layout : ByteString.EMPTY;
+        ViewUpdate delta = new ViewUpdate(publishedVersion, publishedDigest, removedNames, updatedMembers, changedLayout);
+        isLayoutChanged = false;
         subscribers.forEach(subscriber -> subscriber.sendViewUpdate(delta));
         changedNames.clear();
         publishedDigest = digest;
@@ -197,6 +211,6 @@ final class MembershipService implements MemberRegistry.Listener {
         List<Member> members = registry.getRegistrations().stream()
                 .map(Registration::getMember)
                 .toList();
-        return new ViewUpdate(publishedVersion, ViewUpdate.EMPTY_DIGEST, List.of(), members);
+        return new ViewUpdate(publishedVersion, ViewUpdate.EMPTY_DIGEST, List.of(), members, layout);
     }
 }

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.server;
 
+import com.google.protobuf.ByteString;
+
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
@@ -24,8 +26,13 @@ public interface StoreHost {
         return getClusterId() != Handshake.UNKNOWN_CLUSTER_ID;
     }
 
-    /** Returns the layout of this replica set, in which the shards of other sets have the groups that they have there. */
+    /** Returns the initial layout of this replica set, in which the shards of other sets have the groups that they have there. */
     StoreLayout getLayout();
+
+    /** Returns this node's {@link io.fenceq.store.LayoutRow}, or no bytes. It may read from the disk after a change. */
+    default ByteString getStoredLayout() {
+        return ByteString.EMPTY;
+    }
 
     ReplicaSet getReplicaSet();
 

@@ -114,6 +114,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
     private void refreshState() {
         NodeState current = readState();
         membership.setLeaderTerm(current.leaderTermByGroup().get(Messages.MEMBERSHIP_GROUP), getNowMillis());
+        membership.setLayout(host.getStoredLayout());
         if (current.equals(state)) return;
         state = current;
         connections.forEach(this::sendState);
@@ -251,6 +252,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                         Messages.READ_COMMITS,
                         Messages.RETAIN_COMMITS,
                         Messages.TAKE_CUT,
+                        Messages.READ_END_POSITION,
                         Messages.START_CUT,
                         Messages.FINISH_CUT -> {
                     GroupReplica group = readGroup(connection, body);

@@ -84,6 +84,12 @@ final class StreamHandler implements AutoCloseable {
                 AdminHandler.replyWhenDone(connection, requestId, readRows(group, body), StreamChunk::encode);
             case Messages.READ_COMMITS ->
                 AdminHandler.replyWhenDone(connection, requestId, readCommits(log, body), LoggedOperations::encode);
+            case Messages.READ_END_POSITION -> {
+                Position entry = log.getCommittedEntry();
+                connection.send(Messages.startFrame(Messages.RESULT, requestId)
+                        .writeLong(entry.getTerm())
+                        .writeLong(entry.getIndex()));
+            }
             case Messages.START_CUT ->
                 connection.send(
                         Messages.startFrame(Messages.RESULT, requestId).writeLong(startCut(group, body.readLong())));

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.state;
 
+import io.fenceq.store.Seals;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.store.LeaseRecord;
@@ -237,7 +239,7 @@ final class GroupState implements AutoCloseable {
                     head.prependRows(queue.getReadableBuffers()),
                     database,
                     mayReadFiles);
-            return switch (LeaseRules.decideRead(head.lease(), operation)) {
+            ReadResult result = switch (LeaseRules.decideRead(head.lease(), operation)) {
                 case FENCED -> ReadResult.FENCED;
                 case NOT_APPLIED -> null;
                 case SERVE ->
@@ -245,6 +247,8 @@ final class GroupState implements AutoCloseable {
                             ? view.scanRows(scan, compactor, lookupThreads)
                             : view.getValues(((ReadOperation.Get) operation).keys(), lookupThreads);
             };
+            // The rows of a slot that has been dropped meanwhile may be deleted already.
+            return Seals.isDropped(getLease(operation.shard())) ? ReadResult.FENCED : result;
         } catch (RocksDBException | IOException e) {
             tasks.recordFailure(e);
             throw new IllegalStateException(

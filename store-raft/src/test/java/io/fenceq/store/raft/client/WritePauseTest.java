@@ -36,9 +36,7 @@ class WritePauseTest {
             cluster.startAndInitialize();
             var discovery =
                     new ClusterDiscovery(eventLoop, TransportSecurity.PLAINTEXT, cluster.getAddresses(), "test");
-            StoreLayout layout = StoreAdmin.retryCall(TIMEOUT, discovery::describeSets)
-                    .get(0)
-                    .layout();
+            StoreLayout layout = StoreAdmin.retryCall(TIMEOUT, discovery::findLayout);
             var tryCount = new AtomicInteger();
             for (int round = 0; round < 5; round++) {
                 LeaseRecord lease = StoreAdmin.retryCall(TIMEOUT, () -> {

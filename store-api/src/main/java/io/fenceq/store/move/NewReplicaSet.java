@@ -1,0 +1,79 @@
+package io.fenceq.store.move;
+
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ReplicaSetEntry;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.SlotStore;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.WriteResult;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A replica set that is to join a store.
+ *
+ * @param initialLocations those with which it was created as a store of its own, with its groups numbered from 0
+ */
+public record NewReplicaSet(long id, List<ReplicaSetEntry.Node> nodes, List<ShardLocation> initialLocations) {
+    /** Returns {@code layout} with this set as one that stays. A new set gets the lowest unused index. */
+    StoreLayout addTo(StoreLayout layout) throws IOException {
+        ReplicaSetEntry known = layout.findSetById(id);
+        int index = known != null
+                ? known.index()
+                : IntStream.range(0, ReplicaSetEntry.MAX_COUNT)
+                        .filter(candidate -> layout.findSet(candidate) == null)
+                        .findFirst()
+                        .orElseThrow(() ->
+                                new IOException("a store has at most " + ReplicaSetEntry.MAX_COUNT + " replica sets"));
+        return layout.withSet(new ReplicaSetEntry(index, id, nodes, false));
+    }
+
+    /** Makes the set unusable for any other store. Throws unless it is unused, or bound to the store of {@code layout}. */
+    void bindTo(SlotStore store, StoreLayout layout) throws IOException, InterruptedException {
+        if (layout.findSetById(id) != null) return;
+        StoreLayout extended = addTo(layout);
+        int index = Objects.requireNonNull(extended.findSetById(id)).index();
+        store.adoptLayout(extended);
+        ShardLocation binding = LayoutRow.getLocation(extended, index);
+        if (store.readLease(binding).epoch() == 0) dropInitialSlots(store, binding.group());
+        if (!(store.writeOperation(binding.group(), LayoutRow.createBinding(layout.clusterId()))
+                instanceof WriteResult.Acquired)) throw createError("belongs to another store");
+        StoreLayout copy = LayoutRow.findCopy(store, index);
+        if (copy != null) LayoutRow.checkNoLoss(LayoutRow.findCopy(store, 0), copy);
+    }
+
+    /** A drop of an unused slot fails if a broker has acquired it, and keeps any broker from doing so later. */
+    private void dropInitialSlots(SlotStore store, int firstGroup) throws IOException, InterruptedException {
+        Map<Integer, List<Integer>> slotsByGroup = initialLocations.stream()
+                .collect(Collectors.groupingBy(
+                        location -> firstGroup + location.group(),
+                        Collectors.mapping(ShardLocation::slot, Collectors.toList())));
+        requireUnusedSlots(store, slotsByGroup);
+        for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
+            store.write(
+                    group.getKey(),
+                    group.getValue().stream().map(slot -> Seals.createDrop(slot, 0)).toList());
+        }
+        requireUnusedSlots(store, slotsByGroup);
+    }
+
+    private void requireUnusedSlots(SlotStore store, Map<Integer, List<Integer>> slotsByGroup)
+            throws IOException, InterruptedException {
+        for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
+            for (LeaseRecord lease : store.readLeases(group.getKey(), group.getValue())) {
+                if (lease.epoch() > 0 && !Seals.isDropped(lease))
+                    throw createError("has been used by " + lease.ownerName() + "; add only a new set");
+            }
+        }
+    }
+
+    private IOException createError(String problem) {
+        return new IOException("the replica set at " + nodes.get(0).address() + " " + problem);
+    }
+}

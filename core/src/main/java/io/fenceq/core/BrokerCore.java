@@ -25,6 +25,7 @@ import io.fenceq.core.proto.DescribeOwner;
 import io.fenceq.core.proto.OwnerReport;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.StoreReplica;
+import io.fenceq.protocol.v1.StoreReplicaSet;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import java.util.ArrayList;
@@ -192,6 +193,10 @@ public final class BrokerCore implements Role {
 
     public List<StoreReplica> getReplicas() {
         return Replicas.describeReplicas(store.getReplicaStatuses());
+    }
+
+    public List<StoreReplicaSet> getReplicaSets() {
+        return Replicas.describeSets(context.layout);
     }
 
     public CoreMetrics getMetrics() {

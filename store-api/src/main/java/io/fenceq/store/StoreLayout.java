@@ -1,5 +1,7 @@
 package io.fenceq.store;
 
+import java.util.function.Function;
+
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -124,6 +126,13 @@ public record StoreLayout(
                 .filter(move -> move.target()
                         .isAfter(getLocation(getShardOfSlot(move.target().slot()))))
                 .toList();
+    }
+
+    /** Counts the unfinished moves whose {@code end}, the source or the target, is in the set with {@code setIndex}. */
+    public int countMoves(int setIndex, Function<ShardMove, ShardLocation> end) {
+        return (int) listUnfinishedMoves().stream()
+                .filter(move -> getSetIndex(end.apply(move).group()) == setIndex)
+                .count();
     }
 
     public StoreLayout withVersion(long newVersion) {

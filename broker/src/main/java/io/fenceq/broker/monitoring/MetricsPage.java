@@ -12,6 +12,7 @@ import io.fenceq.core.metrics.LatencyHistogram;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.StoreReplica;
+import io.fenceq.protocol.v1.StoreReplicaSet;
 import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.store.Member;
 import io.fenceq.transport.TransportSecurity;
@@ -70,6 +71,7 @@ final class MetricsPage {
                 addSlowNode("broker", member.name(), Placement.getSlowReason(member));
         }
         core.getReplicas().forEach(this::addReplica);
+        core.getReplicaSets().forEach(this::addReplicaSet);
     }
 
     void addSecurity(BrokerSecurity security) {
@@ -184,6 +186,16 @@ final class MetricsPage {
                 name,
                 "reason",
                 reason);
+    }
+
+    private void addReplicaSet(StoreReplicaSet set) {
+        String[] labels = {"replica_set", Integer.toString(set.getIndex())};
+        addGauge("fenceq_replica_set_shards", "Shards that the replica set holds.", set.getShardCount(), labels);
+        addGauge(
+                "fenceq_replica_set_incoming_shards",
+                "Shards that an unfinished change will still move into the replica set.",
+                set.getIncomingShardCount(),
+                labels);
     }
 
     private void addReplica(StoreReplica replica) {

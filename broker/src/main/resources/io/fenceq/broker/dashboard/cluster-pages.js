@@ -186,6 +186,21 @@ export async function renderCluster() {
         "No broker is a member.",
       ),
     ),
+    cluster.replicaSets.length > 1 &&
+      createCard(
+        "Replica sets",
+        createTable(
+          [
+            { title: "Index", render: (set) => String(set.index) },
+            { title: "Status", render: (set) => createBadge(set.leaving ? "leaving" : "active") },
+            { title: "Shards", isNumeric: true, render: (set) => formatCount(set.shardCount) },
+            { title: "Incoming", isNumeric: true, render: (set) => formatCount(set.incomingShardCount) },
+            { title: "Outgoing", isNumeric: true, render: (set) => formatCount(set.outgoingShardCount) },
+          ],
+          cluster.replicaSets,
+          "",
+        ),
+      ),
     createCard(
       "Store replicas",
       createTable(

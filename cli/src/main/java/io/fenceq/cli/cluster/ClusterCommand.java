@@ -1,5 +1,15 @@
 package io.fenceq.cli.cluster;
 
+import com.google.common.collect.Iterables;
+import io.fenceq.cli.cluster.files.ClusterFile;
+import io.fenceq.cli.output.Failures;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.cli.api.ClusterStatusCommand;
@@ -20,8 +30,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "cluster",
-        description = "Start or stop a cluster on this machine, or show the status of any cluster.",
-        subcommands = {ClusterCommand.UpCommand.class, ClusterCommand.DownCommand.class, ClusterStatusCommand.class})
+        description = "Start, scale or stop a cluster on this machine, or show the status of any cluster.",
+        subcommands = {ClusterCommand.UpCommand.class, ClusterCommand.ScaleCommand.class, ClusterCommand.DownCommand.class, ClusterStatusCommand.class})
 public final class ClusterCommand {
     static final class DataDirectoryOption {
         @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds the data, the logs and cluster.json.")
@@ -40,8 +50,15 @@ public final class ClusterCommand {
         @Option(names = "--brokers", paramLabel = "N", description = "The number of brokers.")
         int brokerCount = 3;
 
-        @Option(names = "--stores", paramLabel = "N", description = "The number of store nodes.")
+        @Option(names = "--stores", paramLabel = "N", description = "The store nodes of each replica set.")
         int storeCount = 3;
+
+        @Option(
+                names = "--replica-sets",
+                paramLabel = "N",
+                description = "The number of replica sets. The default is that of the existing data, or 1.")
+        @Nullable
+        Integer replicaSetCount;
 
         @Option(
                 names = "--store",
@@ -84,17 +101,16 @@ public final class ClusterCommand {
                     basePort,
                     timeouts.rate,
                     timeouts.timeoutMillis,
-                    databaseUrl);
+                    databaseUrl,
+                    replicaSetCount != null ? replicaSetCount : countExistingSets());
             checkArgument(until.time == null || backupPath != null, "--until needs --restore");
             Backup backup = backupPath == null ? null : Backup.locateBackup(backupPath, until.time);
             LocalCluster cluster = LocalCluster.startOrRestore(options, node -> configureNode(options, node), backup);
             if (isDetached) cluster.detach();
+            else Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAddedNodes(cluster), "fenceq-scale-shutdown"));
 
             PrintStream out = System.out;
-            for (ClusterNode node : cluster.getBrokers())
-                printNode(node, (isSecure ? "https://" : "http://") + node.httpAddress());
-            for (ClusterNode node : cluster.getStores()) printNode(node, String.valueOf(node.address()));
-            out.println("Client addresses: " + String.join(",", cluster.getHttpAddresses()));
+            printNodes(cluster.getBrokers(), cluster.getStores());
             if (isSecure) {
                 out.println("Certificate authority: " + LocalSecurity.getAuthorityFile(options.dataDirectory()));
                 out.println("Token for all actions: " + LocalSecurity.getAdminTokenFile(options.dataDirectory()));
@@ -112,14 +128,78 @@ public final class ClusterCommand {
 
         private ClusterNode configureNode(ClusterOptions options, ClusterNode node) {
             boolean canWarmUp =
-                    Runtime.getRuntime().availableProcessors() >= 2 * (options.brokerCount() + options.storeCount());
+                    Runtime.getRuntime().availableProcessors() >= 2 * (options.brokerCount() + options.storeCount() * options.replicaSetCount());
             ClusterNode warmNode = canWarmUp ? node.withoutOption("--warm-up-seconds") : node;
             return isSecure ? LocalSecurity.configureNode(options.dataDirectory(), warmNode) : warmNode;
         }
 
-        private static void printNode(ClusterNode node, String address) {
+        private int countExistingSets() throws IOException {
+            return ClusterFile.readFrom(dataDirectory.path)
+                    .filter(file -> file.isInitialized() && databaseUrl == null)
+                    .map(file -> file.listReplicaSets().size())
+                    .orElse(1);
+        }
+
+        /** The nodes that `cluster scale` has started are not children of this process. */
+        private void stopAddedNodes(LocalCluster cluster) {
+            try {
+                List<ClusterNode> nodes = ExistingCluster.readClusterFile(dataDirectory.path).nodes();
+                Set<Long> ownPids = Stream.concat(cluster.getBrokers().stream(), cluster.getStores().stream())
+                        .map(ClusterNode::pid)
+                        .collect(Collectors.toSet());
+                // After `cluster down`, the directory may already have the next cluster.
+                if (nodes.stream().noneMatch(node -> ownPids.contains(node.pid()))) return;
+                ExistingCluster.stopNodes(
+                        dataDirectory.path,
+                        nodes.stream().filter(node -> !ownPids.contains(node.pid())).toList());
+            } catch (IOException | InterruptedException e) {
+                System.err.println(Failures.ERROR_PREFIX + e.getMessage());
+            }
+        }
+    }
+
+    @Command(
+            name = "scale",
+            description = "Add or remove replica sets or brokers of a running cluster. A repeat continues a change.",
+            showDefaultValues = true,
+            sortOptions = false)
+    static final class ScaleCommand implements Callable<Integer> {
+        @Mixin
+        DataDirectoryOption dataDirectory = new DataDirectoryOption();
+
+        @Option(names = "--replica-sets", paramLabel = "N", description = "The new number of replica sets.")
+        @Nullable
+        Integer replicaSetCount;
+
+        @Option(names = "--brokers", paramLabel = "N", description = "The new number of brokers.")
+        @Nullable
+        Integer brokerCount;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            checkArgument(replicaSetCount != null || brokerCount != null, "give --replica-sets, --brokers or both");
+            Path directory = dataDirectory.path.toAbsolutePath().normalize();
+            ExistingCluster.readClusterFile(directory);
+            try (FileChannel lock = FileChannel.open(
+                    directory.resolve("scale.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                if (lock.tryLock() == null) throw new IOException("another `cluster scale` is changing " + directory);
+                try (var scaler = new ClusterScaler(directory)) {
+                    ClusterFile file = scaler.scaleCluster(replicaSetCount, brokerCount);
+                    printNodes(file.findNodes(ClusterNode.BROKER_ROLE), file.findNodes(ClusterNode.STORE_ROLE));
+                }
+            }
+            return 0;
+        }
+    }
+
+    private static void printNodes(List<ClusterNode> brokers, List<ClusterNode> stores) {
+        String scheme = LocalSecurity.isSecure(brokers) ? "https://" : "http://";
+        for (ClusterNode node : Iterables.concat(brokers, stores)) {
+            String address = node.address() != null ? node.address() : scheme + node.httpAddress();
             System.out.printf("%-10s %-23s pid %d%n", node.name(), address, node.pid());
         }
+        System.out.println("Client addresses: "
+                + brokers.stream().map(ClusterNode::httpAddress).collect(Collectors.joining(",")));
     }
 
     @Command(name = "down", description = "Stop a cluster and keep its data.", showDefaultValues = true)

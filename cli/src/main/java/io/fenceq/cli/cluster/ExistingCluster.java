@@ -1,5 +1,7 @@
 package io.fenceq.cli.cluster;
 
+import io.fenceq.store.raft.rpc.ReplicaSet;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.cli.cluster.files.ClusterFile;
@@ -20,21 +22,10 @@ public final class ExistingCluster {
 
     /** Stops the nodes that run on {@code dataDirectory}, whoever started them, and returns their number. */
     public static int stopCluster(Path dataDirectory) throws IOException, InterruptedException {
-        ClusterFile file = ClusterFile.readFrom(dataDirectory)
-                .orElseThrow(
-                        () -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
-        int stoppedCount = 0;
+        ClusterFile file = readClusterFile(dataDirectory);
         // Brokers need the store to finish their commits.
-        for (String role : List.of(ClusterNode.BROKER_ROLE, ClusterNode.STORE_ROLE)) {
-            List<ProcessHandle> processes = findProcesses(dataDirectory, file.findNodes(role));
-            NodeProcesses.stopProcesses(processes);
-            // An exiting process loses its command before it releases its files, which the next start needs.
-            while (!Collections.disjoint(processes, findProcesses(dataDirectory, file.findNodes(role)))) {
-                Thread.sleep(POLL_INTERVAL_MILLIS);
-            }
-            stoppedCount += processes.size();
-        }
-        return stoppedCount;
+        return stopNodes(dataDirectory, file.findNodes(ClusterNode.BROKER_ROLE))
+                + stopNodes(dataDirectory, file.findNodes(ClusterNode.STORE_ROLE));
     }
 
     static void checkRestart(ClusterFile existing, ClusterOptions options) throws IOException {
@@ -43,7 +34,8 @@ public final class ExistingCluster {
             throw new IOException("a cluster is running in " + directory + "; stop it with: fenceq cluster down"
                     + " --data-dir " + directory);
         }
-        int storeCount = existing.findNodes(ClusterNode.STORE_ROLE).size();
+        List<List<ClusterNode>> sets = existing.listReplicaSets();
+        int storeCount = sets.isEmpty() ? 0 : sets.get(0).size();
         checkArgument(
                 !existing.isInitialized() || options.databaseUrl() == null,
                 "the cluster in %s has store nodes; use another --data-dir with --store",
@@ -58,6 +50,12 @@ public final class ExistingCluster {
                 directory,
                 storeCount,
                 options.storeCount());
+        checkArgument(
+                !existing.isInitialized() || sets.size() == options.replicaSetCount(),
+                "the cluster in %s has %s replica sets, but --replica-sets is %s; change that with `fenceq cluster scale`",
+                directory,
+                sets.size(),
+                options.replicaSetCount());
         if (existing.isInitialized() && !hasStoreData(existing, directory)) {
             throw new IOException("the store directories in " + directory + " are empty; restore them, or delete "
                     + ClusterFile.getPath(directory) + " to create a new cluster");
@@ -73,13 +71,36 @@ public final class ExistingCluster {
                 .orElse(StoreNodeOptions.DEFAULT_SHARD_COUNT);
     }
 
+    static List<ReplicaSet> listSetOptions(ClusterFile existing) {
+        return existing.listReplicaSets().stream()
+                .map(nodes -> nodes.get(0)
+                        .findOptionIfPresent(ClusterLayout.REPLICA_SET_OPTION)
+                        .map(ReplicaSet::parseText)
+                        .orElse(ReplicaSet.SINGLE))
+                .toList();
+    }
+
+    static ClusterFile readClusterFile(Path dataDirectory) throws IOException {
+        return ClusterFile.readFrom(dataDirectory)
+                .orElseThrow(() -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
+    }
+
+    /** Returns how many of {@code nodes} were running. */
+    static int stopNodes(Path dataDirectory, List<ClusterNode> nodes) throws IOException, InterruptedException {
+        List<ProcessHandle> processes = findProcesses(dataDirectory, nodes);
+        NodeProcesses.stopProcesses(processes);
+        // An exiting process loses its command before it releases its files, which the next start needs.
+        while (!Collections.disjoint(processes, findProcesses(dataDirectory, nodes))) Thread.sleep(POLL_INTERVAL_MILLIS);
+        return processes.size();
+    }
+
     private static boolean hasStoreData(ClusterFile cluster, Path dataDirectory) {
         return cluster.findNodes(ClusterNode.STORE_ROLE).stream()
                 .map(store -> dataDirectory.resolve(store.name()).toFile().list())
                 .anyMatch(fileNames -> fileNames != null && fileNames.length > 0);
     }
 
-    private static List<ProcessHandle> findProcesses(Path dataDirectory, List<ClusterNode> nodes) throws IOException {
+    static List<ProcessHandle> findProcesses(Path dataDirectory, List<ClusterNode> nodes) throws IOException {
         List<ProcessHandle> processes = new ArrayList<>();
         for (ClusterNode node : nodes) {
             PidFile.findProcess(ClusterFile.getPidFile(dataDirectory, node.name()))

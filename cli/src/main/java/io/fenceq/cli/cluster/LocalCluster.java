@@ -1,5 +1,10 @@
 package io.fenceq.cli.cluster;
 
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.raft.client.ReplicaSetAdmin;
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.ReplicaSet;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -38,9 +43,8 @@ import org.jspecify.annotations.Nullable;
  * JVM exits, unless the cluster is {@linkplain #detach detached}.
  */
 public final class LocalCluster implements AutoCloseable {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration INITIALIZATION_ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
-    private static final long POLL_INTERVAL_MILLIS = 50;
+    static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    static final Duration INITIALIZATION_ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
 
     /** {@code logOffset} is where this process's output begins in the log file. */
     private record LaunchedNode(ClusterNode node, Process process, long logOffset) {}
@@ -105,7 +109,9 @@ public final class LocalCluster implements AutoCloseable {
             RestoreMarker.createFile(dataDirectory);
             shardCount = backup.readShardCount();
         }
-        List<ClusterNode> nodes = ClusterLayout.planNodes(options, shardCount).stream()
+        List<ReplicaSet> sets =
+                isInitialized ? ExistingCluster.listSetOptions(existing.get()) : ClusterLayout.listInitialSets(options);
+        List<ClusterNode> nodes = ClusterLayout.planNodes(options, shardCount, sets).stream()
                 .map(configureNode)
                 .toList();
 
@@ -127,7 +133,7 @@ public final class LocalCluster implements AutoCloseable {
                 else cluster.launchNode(node);
             }
             cluster.writeClusterFile();
-            if (options.databaseUrl() == null) cluster.initializeStoreOnce();
+            if (options.databaseUrl() == null) cluster.initializeStore(sets);
             if (backup != null) cluster.restoreAndLaunchBrokers(backup, delayedBrokers);
             cluster.waitUntilSettled(START_TIMEOUT, /* isExitFatal= */ true);
             return cluster;
@@ -236,19 +242,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized void launchNode(ClusterNode node) throws IOException {
         if (isClosed) throw new IOException("the cluster is stopping");
-        File logFile = new File(node.logFile());
-        long logOffset = logFile.length();
-        Process process;
-        try {
-            process = new ProcessBuilder(node.command())
-                    .directory(dataDirectory.toFile())
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile))
-                    .start();
-        } catch (IOException e) {
-            Throwable reason = e.getCause() != null ? e.getCause() : e;
-            throw new IOException("cannot start " + node.name() + ": " + reason.getMessage(), e);
-        }
+        long logOffset = new File(node.logFile()).length();
+        Process process = NodeProcesses.startNode(dataDirectory, node);
         nodesByName.put(node.name(), new LaunchedNode(node.withPid(process.pid()), process, logOffset));
     }
 
@@ -261,41 +256,68 @@ public final class LocalCluster implements AutoCloseable {
         writeClusterFile();
     }
 
-    private void initializeStoreOnce() throws IOException, InterruptedException {
+    private void initializeStore(List<ReplicaSet> sets) throws IOException, InterruptedException {
+        ClusterFile file = createClusterFile();
+        for (int index = 0; index < sets.size(); index++) {
+            // An interrupted `cluster scale` can leave an added set uninitialized.
+            if (!file.isInitialized() || sets.get(index).index() != index)
+                initializeSet(requireNonNull(file.listReplicaSets().get(index).get(0).address()));
+        }
+        synchronized (this) {
+            isInitialized = true;
+            writeClusterFile();
+        }
+        if (file.isInitialized() && sets.size() > 1) updateStoreAddresses();
+    }
+
+    /** The ports depend on the options of each start. An added set may not have joined the store yet. */
+    private void updateStoreAddresses() throws IOException, InterruptedException {
+        var admin = new StoreAdmin(transportSecurity);
+        waitUntil(START_TIMEOUT, /* isExitFatal= */ true, () -> SettlementCheck.findUnmetStoreCondition(admin, getStores()));
+        List<List<ClusterNode>> sets = createClusterFile().listReplicaSets();
+        List<String> addresses = new ArrayList<>();
+        StoreLayout layout = null;
+        for (List<ClusterNode> nodes : sets) {
+            String address = requireNonNull(nodes.get(0).address());
+            ClusterDescription set = admin.describeCluster(address, START_TIMEOUT);
+            if (layout == null) layout = set.findStoredLayout();
+            if (layout == null) return;
+            if (layout.findSetById(set.layout().clusterId()) != null) addresses.add(address);
+        }
+        try (var setAdmin = new ReplicaSetAdmin(transportSecurity, addresses)) {
+            setAdmin.updateAddresses();
+        }
+    }
+
+    private void initializeSet(String address) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-        while (!createClusterFile().isInitialized()) {
+        while (true) {
             try {
-                new StoreAdmin(transportSecurity)
-                        .initializeCluster(
-                                requireNonNull(getStores().get(0).address()), INITIALIZATION_ATTEMPT_TIMEOUT);
+                new StoreAdmin(transportSecurity).initializeCluster(address, INITIALIZATION_ATTEMPT_TIMEOUT);
+                return;
             } catch (IOException e) {
                 checkNoNodeHasExited();
                 if (System.nanoTime() - deadlineNanos > 0) throw e;
-                continue;
-            }
-            synchronized (this) {
-                isInitialized = true;
-                writeClusterFile();
             }
         }
     }
 
     private void waitUntilSettled(Duration timeout, boolean isExitFatal) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (true) {
-            if (isExitFatal) checkNoNodeHasExited();
+        waitUntil(timeout, isExitFatal, () -> {
             String unmetCondition =
                     SettlementCheck.findUnmetBrokerCondition(clientSecurity, selectActiveNodes(getBrokers()));
-            if (unmetCondition == null)
-                unmetCondition = SettlementCheck.findUnmetStoreCondition(
-                        new StoreAdmin(transportSecurity), selectActiveNodes(getStores()));
-            if (unmetCondition == null) return;
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("the cluster did not settle within " + timeout.toSeconds() + " s: "
-                        + unmetCondition + "; the logs are in " + dataDirectory);
-            }
-            Thread.sleep(POLL_INTERVAL_MILLIS);
-        }
+            return unmetCondition != null
+                    ? unmetCondition
+                    : SettlementCheck.findUnmetStoreCondition(new StoreAdmin(transportSecurity), selectActiveNodes(getStores()));
+        });
+    }
+
+    private void waitUntil(Duration timeout, boolean isExitFatal, SettlementCheck.Condition condition)
+            throws IOException, InterruptedException {
+        SettlementCheck.waitUntil(timeout, dataDirectory, () -> {
+            if (isExitFatal) checkNoNodeHasExited();
+            return condition.findUnmetCondition();
+        });
     }
 
     private void checkNoNodeHasExited() throws IOException {

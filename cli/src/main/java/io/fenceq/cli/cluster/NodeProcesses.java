@@ -1,5 +1,9 @@
 package io.fenceq.cli.cluster;
 
+import io.fenceq.cli.cluster.files.ClusterNode;
+import java.io.File;
+import java.nio.file.Path;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +16,19 @@ public final class NodeProcesses {
     private static final long POLL_INTERVAL_MILLIS = 10;
 
     private NodeProcesses() {}
+
+    static Process startNode(Path dataDirectory, ClusterNode node) throws IOException {
+        try {
+            return new ProcessBuilder(node.command())
+                    .directory(dataDirectory.toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(new File(node.logFile())))
+                    .start();
+        } catch (IOException e) {
+            Throwable reason = e.getCause() != null ? e.getCause() : e;
+            throw new IOException("cannot start " + node.name() + ": " + reason.getMessage(), e);
+        }
+    }
 
     /** Sends a signal that {@link ProcessHandle} has no method for, such as "STOP". Does nothing after the exit. */
     public static void sendSignal(ProcessHandle process, String signal) throws IOException, InterruptedException {

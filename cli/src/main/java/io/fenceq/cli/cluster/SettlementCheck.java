@@ -1,5 +1,7 @@
 package io.fenceq.cli.cluster;
 
+import java.nio.file.Path;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,7 +27,27 @@ public final class SettlementCheck {
     private static final int TIMEOUT_MILLIS = 5_000;
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    interface Condition {
+        /** Returns null once the condition is met. */
+        @Nullable
+        String findUnmetCondition() throws IOException, InterruptedException;
+    }
+
     private SettlementCheck() {}
+
+    static void waitUntil(Duration timeout, Path dataDirectory, Condition condition)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (String unmetCondition; (unmetCondition = condition.findUnmetCondition()) != null; ) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("the cluster did not settle within " + timeout.toSeconds() + " s: "
+                        + unmetCondition + "; the logs are in " + dataDirectory);
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
 
     /** Returns why {@code brokers} disagree on the membership or lack their assigned shards, or null. */
     public static @Nullable String findUnmetBrokerCondition(ClientSecurity security, List<ClusterNode> brokers) {

@@ -7,6 +7,7 @@ import io.fenceq.protocol.v1.Cluster;
 import io.fenceq.protocol.v1.LostBroker;
 import io.fenceq.protocol.v1.QueueBacklog;
 import io.fenceq.protocol.v1.StoreReplica;
+import io.fenceq.protocol.v1.StoreReplicaSet;
 import io.fenceq.protocol.v1.TaskCounts;
 import java.io.PrintWriter;
 import java.util.Comparator;
@@ -43,6 +44,7 @@ public final class ClusterView {
         if (cluster.getActivityCount() > 1) addActivity(summary, cluster.getActivity(cluster.getActivityCount() - 2));
         summary.printTo(output);
         printBrokers(output, cluster.getBrokersList(), cluster.getLostBrokersList());
+        if (cluster.getReplicaSetsCount() > 1) printReplicaSets(output, cluster.getReplicaSetsList());
         if (cluster.getReplicasCount() > 0) printReplicas(output, cluster.getReplicasList());
         if (backlog.getTopQueuesCount() > 0) printTopQueues(output, backlog.getTopQueuesList());
     }
@@ -88,6 +90,20 @@ public final class ClusterView {
         for (LostBroker broker : lostBrokers) {
             String status = "lost " + Durations.formatElapsed(broker.getElapsedMillis()) + " ago";
             table.addRow(broker.getName(), broker.getAddress(), status, 0, 0, "");
+        }
+        output.println();
+        table.printTo(output);
+    }
+
+    private static void printReplicaSets(PrintWriter output, List<StoreReplicaSet> sets) {
+        Table table = new Table("REPLICA SET", "STATUS", "SHARDS", "INCOMING", "OUTGOING");
+        for (StoreReplicaSet set : sets) {
+            table.addRow(
+                    set.getIndex(),
+                    set.getLeaving() ? "leaving" : "active",
+                    set.getShardCount(),
+                    set.getIncomingShardCount(),
+                    set.getOutgoingShardCount());
         }
         output.println();
         table.printTo(output);

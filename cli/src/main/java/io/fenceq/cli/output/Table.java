@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Aligned columns. Every cell is escaped, and columns of numbers are aligned to the right. */
-final class Table {
+public final class Table {
     /** A wider cell is printed whole and shifts the rest of its own row only. */
     private static final int MAX_COLUMN_WIDTH = 48;
 
@@ -15,11 +15,11 @@ final class Table {
     private final boolean hasHeader;
 
     /** Creates a table of names and values. */
-    Table() {
+    public Table() {
         this(2, false);
     }
 
-    Table(String... headers) {
+    public Table(String... headers) {
         this(headers.length, true);
         addRow((Object[]) headers);
     }
@@ -31,7 +31,7 @@ final class Table {
     }
 
     /** An empty cell is shown as "-". */
-    Table addRow(Object... values) {
+    public Table addRow(Object... values) {
         String[] cells = new String[values.length];
         for (int column = 0; column < cells.length; column++) {
             String text = TerminalText.escapeText(values[column].toString());
@@ -43,7 +43,7 @@ final class Table {
         return this;
     }
 
-    void printTo(PrintWriter output) {
+    public void printTo(PrintWriter output) {
         for (String[] cells : rows) {
             StringBuilder line = new StringBuilder();
             for (int column = 0; column < cells.length; column++) {

@@ -42,6 +42,7 @@ import picocli.CommandLine.Spec;
         subcommands = {
             StoreInitCommand.class,
             StoreReplicasCommand.class,
+            StoreReplicaSetsCommand.class,
             StoreVerifyCommand.class,
             StoreRecoverCommand.class
         })

@@ -1,5 +1,7 @@
 package io.fenceq.cli.store;
 
+import io.fenceq.store.raft.client.ReplicaSetAdmin;
+
 import com.google.common.collect.Sets;
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.raft.client.StoreAdmin;
@@ -59,10 +61,22 @@ final class StoreReplicasCommand implements Callable<Integer> {
         }
         if (!addedNames.isEmpty() || !removedNames.isEmpty()) {
             admin.changeReplicas(address, addedNames, removedNames, Duration.ofSeconds(timeoutSeconds));
+            if (admin.describeCluster(address, STATUS_TIMEOUT).findStoredLayout() != null) updateLayout();
         }
         NodeStatus status = admin.getStatus(address, STATUS_TIMEOUT);
         for (String name : status.getReplicaNames()) spec.commandLine().getOut().println(describeReplica(status, name));
         return 0;
+    }
+
+    private void updateLayout() throws IOException, InterruptedException {
+        try (var sets = new ReplicaSetAdmin(tls.loadSecurity(), List.of(address))) {
+            sets.updateAddresses();
+        } catch (IOException e) {
+            throw new IOException(
+                    "the replicas have changed, but the store's layout still has the old ones: " + e.getMessage()
+                            + "; run this command again once all replica sets answer",
+                    e);
+        }
     }
 
     /** Adds the replica's groups to its name if a partly applied change has left it in only some. */

@@ -256,7 +256,7 @@ public final class Membership {
             freshUntilNanos = Math.max(freshUntilNanos, sentNanos + maxAgeNanos);
             adoptView(currentView);
             checkReplacement();
-            store.findZonePriority(zone)
+            store.findZonePriority(location.zone())
                     .ifPresent(priority -> publishState(
                             state.toBuilder().setZonePriority(priority).build()));
             updateClaim();

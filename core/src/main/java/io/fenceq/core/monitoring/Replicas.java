@@ -1,7 +1,12 @@
 package io.fenceq.core.monitoring;
 
+import io.fenceq.store.ShardMove;
+import io.fenceq.store.StoreLayout;
+
 import io.fenceq.protocol.v1.StoreReplica;
+import io.fenceq.protocol.v1.StoreReplicaSet;
 import io.fenceq.store.ReplicaStatus;
+
 import java.util.Comparator;
 import java.util.List;
 
@@ -23,6 +28,18 @@ public final class Replicas {
                         .setCopiedBytes(status.copiedBytes())
                         .setCheckpointBytes(status.checkpointBytes())
                         .setSlowReason(status.slowReason())
+                        .build())
+                .toList();
+    }
+
+    public static List<StoreReplicaSet> describeSets(StoreLayout layout) {
+        return layout.sets().stream()
+                .map(set -> StoreReplicaSet.newBuilder()
+                        .setIndex(set.index())
+                        .setShardCount(layout.countShards(set.index()))
+                        .setIncomingShardCount(layout.countMoves(set.index(), ShardMove::target))
+                        .setOutgoingShardCount(layout.countMoves(set.index(), ShardMove::source))
+                        .setLeaving(set.isLeaving())
                         .build())
                 .toList();
     }

@@ -1,5 +1,8 @@
 package io.fenceq.cli.cluster.files;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -55,6 +58,13 @@ public record ClusterFile(int formatVersion, boolean isInitialized, List<Cluster
             if (PidFile.findProcess(getPidFile(dataDirectory, node.name())).isPresent()) return;
         }
         throw new ConnectException("the cluster in --data-dir " + dataDirectory + " is not running");
+    }
+
+    /** Returns the store nodes of each replica set, by its index. */
+    public List<List<ClusterNode>> listReplicaSets() {
+        return List.copyOf(findNodes(ClusterNode.STORE_ROLE).stream()
+                .collect(Collectors.groupingBy(node -> node.findOption("--nodes"), LinkedHashMap::new, Collectors.toList()))
+                .values());
     }
 
     public List<ClusterNode> findNodes(String role) {

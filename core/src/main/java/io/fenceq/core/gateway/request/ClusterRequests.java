@@ -183,6 +183,7 @@ public final class ClusterRequests {
         Cluster.Builder cluster = Cluster.newBuilder()
                 .setShardCount(router.context.layout.getShardCount())
                 .addAllReplicas(Replicas.describeReplicas(router.membership.getReplicas()))
+                .addAllReplicaSets(Replicas.describeSets(router.context.layout))
                 .addAllActivity(ActivityHistory.createSamples(reports.stream()
                         .flatMap(report -> report.getActivityList().stream())
                         .toList()));

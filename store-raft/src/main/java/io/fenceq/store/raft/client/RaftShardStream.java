@@ -93,6 +93,13 @@ public final class RaftShardStream implements ShardStream {
         return slotStore;
     }
 
+    /** Returns the nodes of {@code set} as its leader knows them. */
+    List<ReplicaSetEntry.Node> readNodes(ReplicaSetEntry set) throws IOException, InterruptedException {
+        return getGroup(LayoutRow.getLocation(getLayout(), set.index()).group())
+                .callLeader(Messages.DESCRIBE_CLUSTER, body -> {}, ClusterDescription::decode)
+                .listNodes();
+    }
+
     @Override
     public StoreLayout getLayout() {
         return store.getLayout();
@@ -161,6 +168,12 @@ public final class RaftShardStream implements ShardStream {
         after.leasesByShard().keySet().forEach(shards::set);
         LogPosition start = after.log();
         Group group = getGroupOfLog(start.logId());
+        StoreLayout layout = getLayout();
+        for (int slot : after.leasesByShard().keySet()) {
+            ShardLocation location = layout.getLocation(layout.getShardOfSlot(slot));
+            if (location.slot() == slot && !group.equals(findGroup(location.group())))
+                throw new StreamGapException("the reader's position is not in the log of " + location);
+        }
         LoggedOperations result = group.callLeader(
                 Messages.READ_COMMITS,
                 body -> body.writeLong(start.term())

@@ -234,6 +234,14 @@ public final class RaftStoreClient implements Store {
                 .map(node -> new GroupLeader(node.getEndpoint(), layout.clusterId(), group));
     }
 
+    /** Ends the pending requests as if their timeouts had passed. */
+    void timeOutRequests() {
+        Map.copyOf(pendingById).forEach((requestId, request) -> {
+            removeRequest(requestId);
+            timeOutRequest(request);
+        });
+    }
+
     /** Connects to further nodes that may be replicas. */
     void addReplicas(List<Endpoint> replicas) {
         replicas.forEach(router::addNode);

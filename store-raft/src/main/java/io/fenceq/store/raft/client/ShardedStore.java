@@ -29,18 +29,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Presents the groups of the replica sets of a layout as one store, numbered set by set. See journal/scale.md. */
-@SuppressWarnings("FutureReturnValueIgnored") // The scheduled tasks and the clean-up cannot fail.
+@SuppressWarnings("FutureReturnValueIgnored") // The clean-up cannot fail.
 final class ShardedStore implements Store {
-    /** After this time, every request to a removed set has had its callback. */
-    private static final long CLOSE_DELAY_MILLIS = 2 * RaftStoreClient.REQUEST_TIMEOUT_MILLIS;
-
     private final EventLoop eventLoop;
     private final TransportSecurity security;
     private final List<String> seedAddresses;
     private final String clientName;
     private final int groupsPerSet;
     private final @Nullable RaftStoreClient[] clientsBySetIndex = new RaftStoreClient[ReplicaSetEntry.MAX_COUNT];
-    private final List<RaftStoreClient> removedClients = new ArrayList<>();
     private volatile StoreLayout layout;
     private boolean isClosed;
 
@@ -152,13 +148,10 @@ final class ShardedStore implements Store {
             ReplicaSetEntry set = client == null ? null : newLayout.findSet(index);
             if (client == null || (set != null && set.id() == client.getLayout().clusterId())) continue;
             clientsBySetIndex[index] = null;
-            removedClients.add(client);
-            eventLoop.schedule(
-                    () -> {
-                        if (removedClients.remove(client)) client.close();
-                    },
-                    CLOSE_DELAY_MILLIS,
-                    TimeUnit.MILLISECONDS);
+            eventLoop.execute(() -> {
+                if (!isClosed) client.timeOutRequests();
+                client.close();
+            });
         }
         for (ReplicaSetEntry set : newLayout.sets()) {
             RaftStoreClient client = clientsBySetIndex[set.index()];
@@ -252,8 +245,7 @@ final class ShardedStore implements Store {
     @Override
     public void close() {
         isClosed = true;
-        Stream.concat(streamClients(), removedClients.stream()).forEach(Store::close);
-        removedClients.clear();
+        streamClients().forEach(Store::close);
     }
 
     private RaftStoreClient getClient(int setIndex) {

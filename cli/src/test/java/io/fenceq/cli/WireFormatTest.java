@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.collect.Sets;
 import com.google.common.reflect.ClassPath;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -165,6 +166,7 @@ class WireFormatTest {
         if (type == boolean.class) return value % 2 == 0;
         if (type == String.class) return "s" + value;
         if (type == byte[].class) return new byte[] {(byte) value};
+        if (type == ByteString.class) return ByteString.copyFrom(new byte[] {(byte) value});
         if (type == Message.class) return StatusRequest.getDefaultInstance();
         if (type == Position.class)
             return Position.newBuilder().setTerm(value).setIndex(++sampleCount).build();

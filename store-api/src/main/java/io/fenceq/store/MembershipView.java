@@ -1,8 +1,7 @@
 package io.fenceq.store;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live brokers, sorted by name.
@@ -11,7 +10,8 @@ import java.util.List;
  *     equal members and layouts.
  * @param layout null while the store has the layout with which it was created
  */
-public record MembershipView(long version, List<Member> members, @Nullable StoreLayout layout) {
+public record MembershipView(
+        long version, List<Member> members, @Nullable StoreLayout layout) {
     private static final int MEMBERS_PER_INTERVAL = 512;
 
     public MembershipView(long version, List<Member> members) {

@@ -1,14 +1,11 @@
 package io.fenceq.store;
 
-import java.util.function.Function;
-
-import java.util.List;
-import java.util.stream.IntStream;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

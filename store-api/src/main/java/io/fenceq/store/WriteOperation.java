@@ -6,7 +6,8 @@ public sealed interface WriteOperation {
 
     default WriteOperation withSlot(int slot) {
         if (this instanceof Commit commit)
-            return new Commit(slot, commit.owner, commit.epoch, commit.sequence, commit.shardTimeMillis, commit.mutations);
+            return new Commit(
+                    slot, commit.owner, commit.epoch, commit.sequence, commit.shardTimeMillis, commit.mutations);
         var acquire = (AcquireLease) this;
         return new AcquireLease(slot, acquire.owner, acquire.expectedEpoch, acquire.ownerName, acquire.viewVersion);
     }

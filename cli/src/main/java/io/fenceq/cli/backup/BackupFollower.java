@@ -1,26 +1,22 @@
 package io.fenceq.cli.backup;
 
-import io.fenceq.store.StoreLayout;
-import java.util.Comparator;
-
 import com.google.common.primitives.Ints;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
-
-import io.fenceq.store.Mutations;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.stream.CommitPage;
 import io.fenceq.store.stream.LogPosition;
 import io.fenceq.store.stream.RowPage;
 import io.fenceq.store.stream.ShardStream;
 import io.fenceq.store.stream.StreamGapException;
-import io.fenceq.store.stream.StreamPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -226,8 +222,10 @@ final class BackupFollower {
         NavigableMap<ShardLocation, RowPage> pagesByLocation =
                 new TreeMap<>(Comparator.comparingInt(location -> location.slot() % shardCount));
         for (List<ShardLocation> locations : locationsByGroup.values()) {
-            List<RowPage> pages = stream.readFirstPages(locations, state.shards.getLastIndex(locations.get(0).group()));
-            for (int index = 0; index < pages.size(); index++) pagesByLocation.put(locations.get(index), pages.get(index));
+            List<RowPage> pages = stream.readFirstPages(
+                    locations, state.shards.getLastIndex(locations.get(0).group()));
+            for (int index = 0; index < pages.size(); index++)
+                pagesByLocation.put(locations.get(index), pages.get(index));
         }
         long byteCount = pagesByLocation.values().stream()
                 .mapToLong(page -> page.rows().getByteCount())
@@ -346,7 +344,8 @@ final class BackupFollower {
         long readerId =
                 Long.MIN_VALUE | directory.path().toAbsolutePath().normalize().hashCode();
         for (int group : state.shards.listGroups())
-            stream.retainCommits(readerId, group, state.shards.listEntries(group).get(0).getIndex());
+            stream.retainCommits(
+                    readerId, group, state.shards.listEntries(group).get(0).getIndex());
     }
 
     private void publishStatus() {

@@ -1,18 +1,11 @@
 package io.fenceq.cli.backup;
 
-import io.fenceq.store.RetryingSlotStore;
-import io.fenceq.store.ShardLocation;
-import io.fenceq.store.SlotStore;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
-
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import com.google.common.base.Throwables;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.RetryingSlotStore;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.SlotStore;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
@@ -20,14 +13,12 @@ import io.fenceq.store.WriteResult;
 import io.fenceq.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -105,7 +96,8 @@ public final class BlockingWriter implements AutoCloseable {
         for (Map.Entry<Integer, List<Integer>> group : indexesByGroup.entrySet()) {
             List<Integer> indexes = group.getValue();
             List<O> request = indexes.stream()
-                    .map(index -> withSlot.apply(operations.get(index), locations.get(index).slot()))
+                    .map(index -> withSlot.apply(
+                            operations.get(index), locations.get(index).slot()))
                     .toList();
             List<R> results = method.sendRequest(group.getKey(), request);
             for (int i = 0; i < indexes.size(); i++) resultsByIndex.put(indexes.get(i), results.get(i));

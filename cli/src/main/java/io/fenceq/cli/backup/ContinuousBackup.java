@@ -44,7 +44,11 @@ final class ContinuousBackup extends Backup {
     @Override
     Description verifyContent() throws IOException, InterruptedException {
         SegmentHeader header = getSelectedCut();
-        long maxEpoch = readSegments(header.baseNumber(), header.number(), ROW_CHECK).shards.collectLeases(header.shardCount()).values().stream()
+        long maxEpoch = readSegments(header.baseNumber(), header.number(), ROW_CHECK)
+                .shards
+                .collectLeases(header.shardCount())
+                .values()
+                .stream()
                 .mapToLong(LeaseRecord::epoch)
                 .max()
                 .orElseThrow();
@@ -61,7 +65,8 @@ final class ContinuousBackup extends Backup {
     void readRows(BackupReader.Visitor visitor) throws IOException, InterruptedException {
         SegmentHeader header = getSelectedCut();
         FollowerState state = readSegments(header.baseNumber(), header.number(), visitor);
-        for (Map.Entry<Integer, LeaseRecord> lease : state.shards.collectLeases(header.shardCount()).entrySet())
+        for (Map.Entry<Integer, LeaseRecord> lease :
+                state.shards.collectLeases(header.shardCount()).entrySet())
             visitor.finishShard(
                     lease.getKey(), lease.getValue().epoch(), lease.getValue().shardTimeMillis());
     }

@@ -110,8 +110,10 @@ final class FollowedShards {
         while (true) {
             List<Entry> known = listEntries(group);
             if (known.isEmpty() || known.get(0).getIndex() >= end.index()) break;
-            long maxIndex = Math.min(end.index(), known.size() > 1 ? known.get(1).getIndex() : end.index());
-            if (maxIndex == known.get(0).getIndex()) throw createHistoryError(known.get(0), known.get(1).position().log());
+            long maxIndex =
+                    Math.min(end.index(), known.size() > 1 ? known.get(1).getIndex() : end.index());
+            if (maxIndex == known.get(0).getIndex())
+                throw createHistoryError(known.get(0), known.get(1).position().log());
             readPage(stream, known.get(0), maxIndex, listener);
         }
         for (Entry entry : listEntries(group)) {
@@ -131,7 +133,8 @@ final class FollowedShards {
         for (Entry entry : listEntries(location.group())) {
             LeaseRecord lease = entry.position().leasesByShard().get(location.slot());
             if (lease == null) continue;
-            if (entry.getIndex() > page.log().index() || lease.lastSequence() > page.lease().lastSequence()) return false;
+            if (entry.getIndex() > page.log().index()
+                    || lease.lastSequence() > page.lease().lastSequence()) return false;
             var unused = entry.position().addShard(location.slot(), page);
             return true;
         }
@@ -163,7 +166,8 @@ final class FollowedShards {
             movedEntries.add(new Entry(target.group(), handOver));
         }
         entries.remove(entry);
-        if (!leases.isEmpty()) addPosition(entry.group(), new StreamPosition(page.end().log(), leases));
+        if (!leases.isEmpty())
+            addPosition(entry.group(), new StreamPosition(page.end().log(), leases));
         for (Entry moved : movedEntries) addPosition(moved.group(), moved.position());
         listener.onCommits(commits);
         return page.hasMore() || !movedEntries.isEmpty();

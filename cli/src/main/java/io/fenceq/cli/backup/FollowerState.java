@@ -9,7 +9,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** How far a {@link BackupFollower} has read. Each {@link Segment} has the state that follows its mutations. */
@@ -50,7 +49,10 @@ final class FollowerState {
         shards.entries.forEach(entry -> {
             StreamPosition position = entry.position();
             LogPosition log = position.log();
-            output.writeInt(entry.group()).writeLong(log.logId()).writeLong(log.term()).writeLong(log.index());
+            output.writeInt(entry.group())
+                    .writeLong(log.logId())
+                    .writeLong(log.term())
+                    .writeLong(log.index());
             output.writeInt(position.leasesByShard().size());
             new TreeMap<>(position.leasesByShard())
                     .forEach((shard, lease) -> WriteCodec.encodeLease(lease, output.writeInt(shard)));

@@ -1,27 +1,26 @@
 package io.fenceq.cli.cluster;
 
-import com.google.common.collect.Iterables;
-import io.fenceq.cli.cluster.files.ClusterFile;
-import io.fenceq.cli.output.Failures;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import io.fenceq.cli.api.ClusterStatusCommand;
 import io.fenceq.cli.backup.Backup;
 import io.fenceq.cli.backup.UntilOption;
+import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.cli.cluster.files.LocalSecurity;
 import io.fenceq.cli.node.StoreTimeoutOptions;
+import io.fenceq.cli.output.Failures;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -31,7 +30,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = "Start, scale or stop a cluster on this machine, or show the status of any cluster.",
-        subcommands = {ClusterCommand.UpCommand.class, ClusterCommand.ScaleCommand.class, ClusterCommand.DownCommand.class, ClusterStatusCommand.class})
+        subcommands = {
+            ClusterCommand.UpCommand.class,
+            ClusterCommand.ScaleCommand.class,
+            ClusterCommand.DownCommand.class,
+            ClusterStatusCommand.class
+        })
 public final class ClusterCommand {
     static final class DataDirectoryOption {
         @Option(names = "--data-dir", paramLabel = "DIR", description = "Holds the data, the logs and cluster.json.")
@@ -107,7 +111,9 @@ public final class ClusterCommand {
             Backup backup = backupPath == null ? null : Backup.locateBackup(backupPath, until.time);
             LocalCluster cluster = LocalCluster.startOrRestore(options, node -> configureNode(options, node), backup);
             if (isDetached) cluster.detach();
-            else Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAddedNodes(cluster), "fenceq-scale-shutdown"));
+            else
+                Runtime.getRuntime()
+                        .addShutdownHook(new Thread(() -> stopAddedNodes(cluster), "fenceq-scale-shutdown"));
 
             PrintStream out = System.out;
             printNodes(cluster.getBrokers(), cluster.getStores());
@@ -127,8 +133,8 @@ public final class ClusterCommand {
         }
 
         private ClusterNode configureNode(ClusterOptions options, ClusterNode node) {
-            boolean canWarmUp =
-                    Runtime.getRuntime().availableProcessors() >= 2 * (options.brokerCount() + options.storeCount() * options.replicaSetCount());
+            boolean canWarmUp = Runtime.getRuntime().availableProcessors()
+                    >= 2 * (options.brokerCount() + options.storeCount() * options.replicaSetCount());
             ClusterNode warmNode = canWarmUp ? node.withoutOption("--warm-up-seconds") : node;
             return isSecure ? LocalSecurity.configureNode(options.dataDirectory(), warmNode) : warmNode;
         }
@@ -143,7 +149,8 @@ public final class ClusterCommand {
         /** The nodes that `cluster scale` has started are not children of this process. */
         private void stopAddedNodes(LocalCluster cluster) {
             try {
-                List<ClusterNode> nodes = ExistingCluster.readClusterFile(dataDirectory.path).nodes();
+                List<ClusterNode> nodes =
+                        ExistingCluster.readClusterFile(dataDirectory.path).nodes();
                 Set<Long> ownPids = Stream.concat(cluster.getBrokers().stream(), cluster.getStores().stream())
                         .map(ClusterNode::pid)
                         .collect(Collectors.toSet());
@@ -151,7 +158,9 @@ public final class ClusterCommand {
                 if (nodes.stream().noneMatch(node -> ownPids.contains(node.pid()))) return;
                 ExistingCluster.stopNodes(
                         dataDirectory.path,
-                        nodes.stream().filter(node -> !ownPids.contains(node.pid())).toList());
+                        nodes.stream()
+                                .filter(node -> !ownPids.contains(node.pid()))
+                                .toList());
             } catch (IOException | InterruptedException e) {
                 System.err.println(Failures.ERROR_PREFIX + e.getMessage());
             }

@@ -1,23 +1,21 @@
 package io.fenceq.cli.cluster;
 
-import com.google.common.primitives.Ints;
-import io.fenceq.broker.config.BrokerConfig;
-import io.fenceq.store.raft.rpc.ReplicaSet;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
+import io.fenceq.broker.config.BrokerConfig;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.store.raft.StoreNodeOptions;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns names, ports, files and commands to the nodes of a local cluster. From the base port upward lie the brokers'
@@ -26,6 +24,7 @@ import java.util.stream.Collectors;
 public final class ClusterLayout {
     /** The clients of a local cluster need the other cores. */
     private static final int MAX_CORES_PER_BROKER = 6;
+
     static final String REPLICA_SET_OPTION = "--replica-set";
 
     private ClusterLayout() {}
@@ -42,7 +41,8 @@ public final class ClusterLayout {
     }
 
     /** {@code sets} has the --replica-set with which each set was created. That of an added set is 0/1. */
-    static List<ClusterNode> planNodes(ClusterOptions options, int shardCount, List<ReplicaSet> sets) throws IOException {
+    static List<ClusterNode> planNodes(ClusterOptions options, int shardCount, List<ReplicaSet> sets)
+            throws IOException {
         int storeCount = options.storeCount() * sets.size();
         int basePort = selectBasePort(options);
         int firstStorePort = basePort + options.brokerCount();
@@ -63,11 +63,15 @@ public final class ClusterLayout {
             addTimeoutOptions(command, options);
             int index = stores.size();
             stores.addAll(createReplicaSet(
-                    directory, command, index, options.storeCount(), firstStorePort + index, firstStoreHttpPort + index));
+                    directory,
+                    command,
+                    index,
+                    options.storeCount(),
+                    firstStorePort + index,
+                    firstStoreHttpPort + index));
         }
         List<String> command = new ArrayList<>(brokerJava);
-        command.addAll(List.of(
-                ClusterNode.BROKER_ROLE, "--client-threads=" + threadCount, "--warm-up-seconds=0"));
+        command.addAll(List.of(ClusterNode.BROKER_ROLE, "--client-threads=" + threadCount, "--warm-up-seconds=0"));
         if (options.databaseUrl() == null) {
             command.add("--owner-threads=" + threadCount);
             command.add("--store=" + listSeeds(stores, options.storeCount()));
@@ -85,7 +89,10 @@ public final class ClusterLayout {
     /** Returns the --store of brokers: the nodes of the initial sets. They learn of added sets from the store. */
     static String listSeeds(List<ClusterNode> stores, int nodesPerSet) {
         return IntStream.range(0, stores.size())
-                .filter(index -> index < nodesPerSet || stores.get(index).findOptionIfPresent(REPLICA_SET_OPTION).isPresent())
+                .filter(index -> index < nodesPerSet
+                        || stores.get(index)
+                                .findOptionIfPresent(REPLICA_SET_OPTION)
+                                .isPresent())
                 .mapToObj(index -> stores.get(index).address())
                 .collect(Collectors.joining(","));
     }
@@ -121,11 +128,13 @@ public final class ClusterLayout {
     private static ClusterNode createNode(
             Path directory, List<String> command, String role, int index, int httpPort, @Nullable String storeAddress) {
         String name = role + "-" + index;
-        String storeDirectory = storeAddress == null ? null : directory.resolve(name).toString();
+        String storeDirectory =
+                storeAddress == null ? null : directory.resolve(name).toString();
         String logFile = directory.resolve(name + ".log").toString();
         return new ClusterNode(name, role, 0, formatAddress(httpPort), storeAddress, storeDirectory, logFile, command)
                 .withOption("--name", name)
-                .withOption("--pid-file", ClusterFile.getPidFile(directory, name).toString());
+                .withOption(
+                        "--pid-file", ClusterFile.getPidFile(directory, name).toString());
     }
 
     private static void addTimeoutOptions(List<String> command, ClusterOptions options) {

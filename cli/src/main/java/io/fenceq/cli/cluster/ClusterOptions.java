@@ -34,7 +34,8 @@ public record ClusterOptions(
         if (databaseUrl == null) {
             checkRange("--stores", storeCount, 1, MAX_STORE_COUNT);
         } else {
-            checkArgument(replicaSetCount == 1, "a database has no replica sets, but --replica-sets is %s", replicaSetCount);
+            checkArgument(
+                    replicaSetCount == 1, "a database has no replica sets, but --replica-sets is %s", replicaSetCount);
             storeCount = 0;
             checkArgument(
                     !DatabaseUrl.parse(databaseUrl).hasPassword(),

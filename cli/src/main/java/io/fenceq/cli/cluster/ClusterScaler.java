@@ -1,5 +1,8 @@
 package io.fenceq.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -29,8 +32,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Changes the numbers of replica sets and brokers of a running local cluster. A node is in cluster.json from before its first start until
@@ -57,7 +58,8 @@ final class ClusterScaler implements AutoCloseable {
             throws IOException, InterruptedException {
         ClusterOptions.checkCounts(brokerCount == null ? 1 : brokerCount, setCount == null ? 1 : setCount);
         checkArgument(
-                setCount == null || !file.listReplicaSets().isEmpty(), "a database has no replica sets; omit --replica-sets");
+                setCount == null || !file.listReplicaSets().isEmpty(),
+                "a database has no replica sets; omit --replica-sets");
         if (setCount != null) scaleSets(setCount);
         if (brokerCount != null) scaleBrokers(brokerCount);
         ClientSecurity clientSecurity = isSecure ? LocalSecurity.loadClientSecurity(directory) : ClientSecurity.NONE;
@@ -82,7 +84,8 @@ final class ClusterScaler implements AutoCloseable {
             for (int index = 1; index < setCount; index++) {
                 ReplicaSetEntry set = layout.findSet(index);
                 if (set == null) startNodes(sets.get(index));
-                if (set == null || set.isLeaving()) addedAddresses.add(requireNonNull(sets.get(index).get(0).address()));
+                if (set == null || set.isLeaving())
+                    addedAddresses.add(requireNonNull(sets.get(index).get(0).address()));
             }
             for (String address : addedAddresses) waitUntil(() -> tryInitialize(address));
             Set<Integer> removedIndexes = layout.sets().stream()
@@ -92,7 +95,11 @@ final class ClusterScaler implements AutoCloseable {
             if (layout.version() > 0 || !addedAddresses.isEmpty() || !removedIndexes.isEmpty())
                 layout = admin.changeSets(addedAddresses, removedIndexes, display);
             MoveDisplay.printSets(layout);
-            removeStores(sets.subList(setCount, sets.size()).stream().flatMap(List::stream).toList(), layout);
+            removeStores(
+                    sets.subList(setCount, sets.size()).stream()
+                            .flatMap(List::stream)
+                            .toList(),
+                    layout);
         }
     }
 
@@ -131,7 +138,8 @@ final class ClusterScaler implements AutoCloseable {
         List<ClusterNode> remaining = file.findNodes(ClusterNode.STORE_ROLE).stream()
                 .filter(node -> !nodes.contains(node))
                 .toList();
-        String seeds = ClusterLayout.listSeeds(remaining, file.listReplicaSets().get(0).size());
+        String seeds =
+                ClusterLayout.listSeeds(remaining, file.listReplicaSets().get(0).size());
         writeNodes(node -> node.role().equals(ClusterNode.BROKER_ROLE) ? node.withOption("--store", seeds) : node);
         removeNodes(nodes);
         deleteDirectories(nodes);
@@ -144,7 +152,9 @@ final class ClusterScaler implements AutoCloseable {
             addNodes(List.of(ClusterLayout.createBroker(directory, getBroker().command(), index, port, port + 1)));
         }
         List<ClusterNode> brokers = file.findNodes(ClusterNode.BROKER_ROLE);
-        startNodes(brokers.subList(0, brokerCount).stream().filter(broker -> broker.pid() == 0).toList());
+        startNodes(brokers.subList(0, brokerCount).stream()
+                .filter(broker -> broker.pid() == 0)
+                .toList());
         removeNodes(brokers.subList(brokerCount, brokers.size()));
     }
 
@@ -157,7 +167,9 @@ final class ClusterScaler implements AutoCloseable {
         int firstPort = 1
                 + file.nodes().stream()
                         .flatMap(node -> Stream.of(
-                                node.httpAddress(), node.address(), node.findOptionIfPresent("--peer-listen").orElse(null)))
+                                node.httpAddress(),
+                                node.address(),
+                                node.findOptionIfPresent("--peer-listen").orElse(null)))
                         .filter(Objects::nonNull)
                         .mapToInt(address -> Addresses.parseAddress(address).getPort())
                         .max()

@@ -1,13 +1,12 @@
 package io.fenceq.cli.cluster;
 
-import io.fenceq.store.raft.rpc.ReplicaSet;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.cli.cluster.files.PidFile;
 import io.fenceq.store.raft.StoreNodeOptions;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,7 +81,8 @@ public final class ExistingCluster {
 
     static ClusterFile readClusterFile(Path dataDirectory) throws IOException {
         return ClusterFile.readFrom(dataDirectory)
-                .orElseThrow(() -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
+                .orElseThrow(
+                        () -> new IOException("no cluster: " + ClusterFile.getPath(dataDirectory) + " is missing"));
     }
 
     /** Returns how many of {@code nodes} were running. */
@@ -90,7 +90,8 @@ public final class ExistingCluster {
         List<ProcessHandle> processes = findProcesses(dataDirectory, nodes);
         NodeProcesses.stopProcesses(processes);
         // An exiting process loses its command before it releases its files, which the next start needs.
-        while (!Collections.disjoint(processes, findProcesses(dataDirectory, nodes))) Thread.sleep(POLL_INTERVAL_MILLIS);
+        while (!Collections.disjoint(processes, findProcesses(dataDirectory, nodes)))
+            Thread.sleep(POLL_INTERVAL_MILLIS);
         return processes.size();
     }
 

@@ -1,10 +1,5 @@
 package io.fenceq.cli.cluster;
 
-import io.fenceq.store.StoreLayout;
-import io.fenceq.store.raft.client.ReplicaSetAdmin;
-import io.fenceq.store.raft.rpc.ClusterDescription;
-import io.fenceq.store.raft.rpc.ReplicaSet;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,9 +13,13 @@ import io.fenceq.cli.cluster.files.LocalSecurity;
 import io.fenceq.cli.connection.StoreLocation;
 import io.fenceq.cli.output.Failures;
 import io.fenceq.client.ClientSecurity;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteTimeouts;
 import io.fenceq.store.raft.StoreNodeOptions;
+import io.fenceq.store.raft.client.ReplicaSetAdmin;
 import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.store.raft.rpc.ClusterDescription;
+import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.DurableFiles;
 import io.fenceq.transport.TransportSecurity;
 import java.io.File;
@@ -261,7 +260,8 @@ public final class LocalCluster implements AutoCloseable {
         for (int index = 0; index < sets.size(); index++) {
             // An interrupted `cluster scale` can leave an added set uninitialized.
             if (!file.isInitialized() || sets.get(index).index() != index)
-                initializeSet(requireNonNull(file.listReplicaSets().get(index).get(0).address()));
+                initializeSet(
+                        requireNonNull(file.listReplicaSets().get(index).get(0).address()));
         }
         synchronized (this) {
             isInitialized = true;
@@ -273,7 +273,10 @@ public final class LocalCluster implements AutoCloseable {
     /** The ports depend on the options of each start. An added set may not have joined the store yet. */
     private void updateStoreAddresses() throws IOException, InterruptedException {
         var admin = new StoreAdmin(transportSecurity);
-        waitUntil(START_TIMEOUT, /* isExitFatal= */ true, () -> SettlementCheck.findUnmetStoreCondition(admin, getStores()));
+        waitUntil(
+                START_TIMEOUT,
+                /* isExitFatal= */ true,
+                () -> SettlementCheck.findUnmetStoreCondition(admin, getStores()));
         List<List<ClusterNode>> sets = createClusterFile().listReplicaSets();
         List<String> addresses = new ArrayList<>();
         StoreLayout layout = null;
@@ -308,7 +311,8 @@ public final class LocalCluster implements AutoCloseable {
                     SettlementCheck.findUnmetBrokerCondition(clientSecurity, selectActiveNodes(getBrokers()));
             return unmetCondition != null
                     ? unmetCondition
-                    : SettlementCheck.findUnmetStoreCondition(new StoreAdmin(transportSecurity), selectActiveNodes(getStores()));
+                    : SettlementCheck.findUnmetStoreCondition(
+                            new StoreAdmin(transportSecurity), selectActiveNodes(getStores()));
         });
     }
 

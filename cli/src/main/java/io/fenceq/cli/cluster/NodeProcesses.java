@@ -2,9 +2,8 @@ package io.fenceq.cli.cluster;
 
 import io.fenceq.cli.cluster.files.ClusterNode;
 import java.io.File;
-import java.nio.file.Path;
-
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 

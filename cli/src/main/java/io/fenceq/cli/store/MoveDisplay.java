@@ -1,7 +1,7 @@
 package io.fenceq.cli.store;
 
-import io.fenceq.cli.output.Table;
 import io.fenceq.cli.output.Durations;
+import io.fenceq.cli.output.Table;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.ShardMove;
 import io.fenceq.store.StoreLayout;

@@ -33,11 +33,13 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
         }
         LayoutRepair.Result repair;
         try (var stream = RaftShardStream.connect(security, listAddresses(), Messages.RECOVERY_CLIENT_NAME)) {
-            repair = new LayoutRepair(stream.getSlotStore(), DataLossWriter.createRandomId(), DataLossWriter.deriveEpochAbove(1))
+            repair = new LayoutRepair(
+                            stream.getSlotStore(), DataLossWriter.createRandomId(), DataLossWriter.deriveEpochAbove(1))
                     .repairLayout();
         } catch (IOException e) {
             throw new IOException(
-                    e.getMessage() + ". Shards have moved, so all replica sets must answer: start or recover the others,"
+                    e.getMessage()
+                            + ". Shards have moved, so all replica sets must answer: start or recover the others,"
                             + " and then run this command again",
                     e);
         }

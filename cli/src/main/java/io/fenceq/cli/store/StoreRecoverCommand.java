@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
-import io.fenceq.cli.backup.DataLossWriter;
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.postgres.DatabaseUrl;
 import io.fenceq.store.raft.client.StoreAdmin;

@@ -1,5 +1,7 @@
 package io.fenceq.cli.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.StoreLayout;
@@ -9,8 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import static com.google.common.base.Preconditions.checkArgument;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,9 +1,8 @@
 package io.fenceq.cli.store;
 
-import io.fenceq.store.raft.client.ReplicaSetAdmin;
-
 import com.google.common.collect.Sets;
 import io.fenceq.cli.connection.NodeTlsOptions;
+import io.fenceq.store.raft.client.ReplicaSetAdmin;
 import io.fenceq.store.raft.client.StoreAdmin;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import java.io.IOException;

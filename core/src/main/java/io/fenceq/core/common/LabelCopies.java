@@ -1,14 +1,13 @@
 package io.fenceq.core.common;
 
-import java.util.List;
-import java.util.stream.IntStream;
-
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.store.StoreLayout;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Places the copies of a queue's labels, from which a catalog recovers them. A copy in each partition could take 32 MiB
@@ -24,7 +23,8 @@ public final class LabelCopies {
 
     public static Collection<Integer> listShards(GroupRecord group, StoreLayout layout) {
         Map<Integer, Integer> shardsByStoreGroup = new LinkedHashMap<>();
-        for (int shard : listCandidateShards(group, layout)) shardsByStoreGroup.putIfAbsent(layout.getGroup(shard), shard);
+        for (int shard : listCandidateShards(group, layout))
+            shardsByStoreGroup.putIfAbsent(layout.getGroup(shard), shard);
         return shardsByStoreGroup.values();
     }
 

@@ -2,16 +2,14 @@ package io.fenceq.core.lease;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.store.LeaseRecord;
-import io.fenceq.store.ShardLocation;
-
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 
 /**
  * Reads any shard without its lease. Each read first asks the store for the shard's last sequence, so it sees every commit
@@ -43,7 +41,8 @@ public final class ForeignShardReader {
     public void scanRows(int shard, byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
         readShard(
                 shard,
-                (slot, sequence) -> new ReadOperation.Scan(slot, TENURE_EPOCH, sequence, fromKey, toKey, maxRows, MAX_SCAN_BYTES),
+                (slot, sequence) ->
+                        new ReadOperation.Scan(slot, TENURE_EPOCH, sequence, fromKey, toKey, maxRows, MAX_SCAN_BYTES),
                 result -> callback.accept((ReadResult.Rows) result));
     }
 

@@ -1,10 +1,5 @@
 package io.fenceq.core.lease;
 
-import io.fenceq.store.Seals;
-import io.fenceq.store.ShardLocation;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
-
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
@@ -12,10 +7,13 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.membership.KnownMembership;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteOperation.AcquireLease;
 import io.fenceq.store.WriteResult;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Acquires one shard's lease by compare-and-set on its epoch, until that succeeds or is cancelled. It follows the shard's moves.
@@ -115,7 +113,8 @@ public final class LeaseAcquisition {
 
         boolean isFrozen() {
             long timeoutNanos = FREEZE_TIMEOUT_NANOS
-                    + ROUND_TRIPS_PER_FREEZE * pipelines.getWritePipeline(location.group()).getRoundTripNanos();
+                    + ROUND_TRIPS_PER_FREEZE
+                            * pipelines.getWritePipeline(location.group()).getRoundTripNanos();
             return Seals.isFrozen(knownLease) && context.getNanos() - knownLeaseNanos < timeoutNanos;
         }
 

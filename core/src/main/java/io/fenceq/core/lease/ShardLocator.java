@@ -29,7 +29,8 @@ final class ShardLocator {
      * this broker knows its replica set, and else the layout's location.
      */
     boolean checkLease(ShardLocation leaseLocation, LeaseRecord lease) {
-        // A copy is complete before anything names it. An unused slot is that of a lost copy, or in another set of that index.
+        // A copy is complete before anything names it. An unused slot is that of a lost copy, or in another set of that
+        // index.
         boolean isMissing = leaseLocation.slot() != shard && lease.epoch() == 0;
         if (!isMissing && !Seals.isSealed(lease)) return true;
         location = Objects.requireNonNullElse(Seals.findTarget(lease), context.layout.getLocation(shard));

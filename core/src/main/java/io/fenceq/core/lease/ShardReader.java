@@ -41,8 +41,10 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         this(
                 pipelines.getReadPipeline(tenure.getLocation().group()),
                 tenure,
-                new ShardReader(pipelines.getArchiveScanPipeline(tenure.getLocation().group()), tenure, null, null),
-                new ShardReader(pipelines.getLargeRowPipeline(tenure.getLocation().group()), tenure, null, null));
+                new ShardReader(
+                        pipelines.getArchiveScanPipeline(tenure.getLocation().group()), tenure, null, null),
+                new ShardReader(
+                        pipelines.getLargeRowPipeline(tenure.getLocation().group()), tenure, null, null));
     }
 
     private ShardReader(
@@ -122,7 +124,8 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
             Read read = unsent.remove();
             if (read.isAnswered || read.isCancelled()) continue;
             request.add(
-                    read.createOperation(tenure.getLocation().slot(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
+                    read.createOperation(
+                            tenure.getLocation().slot(), tenure.getTenureEpoch(), tenure.getConfirmedSequence()),
                     read.expectedBytes,
                     read);
             // One read per turn, so that shards share a request equally.

@@ -1,22 +1,20 @@
 package io.fenceq.core.lease;
 
-import io.fenceq.store.ShardLocation;
-import java.util.Comparator;
-import java.util.SortedMap;
-import java.util.TreeMap;
-
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Finds the store groups that answer none of an owner's writes. Heartbeats prove only the path to the membership's
@@ -182,8 +180,7 @@ public final class StoreGroupMonitor {
         boolean collectOperations(RequestPipeline.Request<WriteOperation, WriteResult> request) {
             long owner = context.createRandomId();
             isUnanswered = true;
-            request.add(
-                    new WriteOperation.AcquireLease(slot, owner, Long.MAX_VALUE - 1, context.nodeName, 0), 0, this);
+            request.add(new WriteOperation.AcquireLease(slot, owner, Long.MAX_VALUE - 1, context.nodeName, 0), 0, this);
             return false;
         }
 

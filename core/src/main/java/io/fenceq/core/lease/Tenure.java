@@ -1,7 +1,5 @@
 package io.fenceq.core.lease;
 
-import io.fenceq.store.ShardLocation;
-
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
@@ -13,6 +11,7 @@ import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteOperation.Commit;
@@ -122,7 +121,8 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private long nextSendNanos;
     private final Timers.Timer sendTimer;
 
-    public Tenure(Context context, StorePipelines pipelines, ShardLocation location, LeaseRecord lease, Listener listener) {
+    public Tenure(
+            Context context, StorePipelines pipelines, ShardLocation location, LeaseRecord lease, Listener listener) {
         this.context = context;
         this.pipelines = pipelines;
         this.listener = listener;
@@ -304,7 +304,9 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
                 advanceFencingEpoch();
                 pendingProbe = new SequenceProbe();
                 request.add(
-                        new Commit(location.slot(), owner, epoch, 0, 0, Mutations.EMPTY), COMMIT_OVERHEAD_BYTES, pendingProbe);
+                        new Commit(location.slot(), owner, epoch, 0, 0, Mutations.EMPTY),
+                        COMMIT_OVERHEAD_BYTES,
+                        pendingProbe);
                 return false;
             }
             unprobedResendBytes = 0;

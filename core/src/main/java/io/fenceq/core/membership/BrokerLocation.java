@@ -2,7 +2,6 @@ package io.fenceq.core.membership;
 
 import io.fenceq.store.StoreLayout;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,5 @@
 package io.fenceq.core.membership;
 
-import java.util.Objects;
-
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import com.google.common.collect.ImmutableSet;
@@ -18,6 +16,7 @@ import io.fenceq.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
@@ -312,7 +311,8 @@ public final class Membership {
     /** The near groups stay while their node is down, so that the restart of a store node moves no shard. */
     private void updateClaim() {
         if (context.layout.groupCount() == 1 || !self.equals(membersByIncarnation.get(self.incarnation()))) return;
-        List<Integer> nearGroups = BrokerLocation.selectGroups(store.listNearGroups(location.zone()), location.listPreferredGroups(context.layout));
+        List<Integer> nearGroups = BrokerLocation.selectGroups(
+                store.listNearGroups(location.zone()), location.listPreferredGroups(context.layout));
         PlacementState.Builder newState = state.toBuilder();
         if (!nearGroups.isEmpty()) newState.clearNearGroups().addAllNearGroups(nearGroups);
         var newSelf = new Peer(self, newState.build());

@@ -1,12 +1,10 @@
 package io.fenceq.core.monitoring;
 
-import io.fenceq.store.ShardMove;
-import io.fenceq.store.StoreLayout;
-
 import io.fenceq.protocol.v1.StoreReplica;
 import io.fenceq.protocol.v1.StoreReplicaSet;
 import io.fenceq.store.ReplicaStatus;
-
+import io.fenceq.store.ShardMove;
+import io.fenceq.store.StoreLayout;
 import java.util.Comparator;
 import java.util.List;
 

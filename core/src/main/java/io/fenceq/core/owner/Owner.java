@@ -1,9 +1,5 @@
 package io.fenceq.core.owner;
 
-import org.jspecify.annotations.Nullable;
-
-import io.fenceq.store.StoreLayout;
-
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
@@ -33,6 +29,7 @@ import io.fenceq.core.shard.ShardResources;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.MembershipView;
+import io.fenceq.store.StoreLayout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -46,6 +43,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An owner holds the shards that placement assigns to it, and serves all gateways from them. */
 public final class Owner {

@@ -1,7 +1,5 @@
 package io.fenceq.core.shard;
 
-import io.fenceq.store.ShardLocation;
-
 import io.fenceq.core.common.Context;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RowDigest;
@@ -26,6 +24,7 @@ import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ShardLocation;
 import java.util.Collection;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +62,7 @@ public final class Shard {
         storage = new ShardStorage(context, resources.storage, tenure, reader);
         dataLoss = new DataLossRow(storage);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
-        operations = new OperationScheduler(
-                storage, partitions, resources.getOperationMemory(location.group()));
+        operations = new OperationScheduler(storage, partitions, resources.getOperationMemory(location.group()));
         lifecycle = new TaskLifecycle(
                 storage,
                 partitions,

@@ -1,7 +1,5 @@
 package io.fenceq.core.shard;
 
-import java.util.ArrayList;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fenceq.core.common.Context;
@@ -12,10 +10,10 @@ import io.fenceq.core.shard.operation.OperationMemory;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.PartitionResources;
 import io.fenceq.core.shard.storage.RowResources;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** What the shards of one broker share. */
 public final class ShardResources {

@@ -48,8 +48,12 @@ class TenureTest implements Tenure.Listener {
         store.write(
                 0,
                 List.of(new WriteOperation.AcquireLease(0, 1, 0, "broker", 0)),
-                results -> tenure =
-                        new Tenure(context, pipelines, context.layout.getLocation(0), ((WriteResult.Acquired) results.get(0)).lease(), this));
+                results -> tenure = new Tenure(
+                        context,
+                        pipelines,
+                        context.layout.getLocation(0),
+                        ((WriteResult.Acquired) results.get(0)).lease(),
+                        this));
         storeCallbacks.remove().run();
 
         int requestedCount = 0;

@@ -40,12 +40,12 @@ public final class LayoutRepair {
     }
 
     /** Returns whether the one replica set of {@code store} shows that it has taken part in a change of the sets. */
-    public static boolean hasMoves(SlotStore store)
-            throws IOException, InterruptedException {
+    public static boolean hasMoves(SlotStore store) throws IOException, InterruptedException {
         return LayoutRow.findCopy(store, 0) != null
                 || readUsedSlots(store, store.getLayout()).entrySet().stream()
-                        .anyMatch(slot -> slot.getKey().slot() >= store.getLayout().getShardCount()
-                                || Seals.isSealed(slot.getValue()));
+                        .anyMatch(slot ->
+                                slot.getKey().slot() >= store.getLayout().getShardCount()
+                                        || Seals.isSealed(slot.getValue()));
     }
 
     /** Requires that every set of the layout answers. */
@@ -73,7 +73,10 @@ public final class LayoutRepair {
         dropOtherCopies(layout);
         return new Result(
                 layout,
-                replacements.stream().map(ShardLocation::slot).map(layout::getShardOfSlot).toList());
+                replacements.stream()
+                        .map(ShardLocation::slot)
+                        .map(layout::getShardOfSlot)
+                        .toList());
     }
 
     private StoreLayout readLatestLayout() throws IOException, InterruptedException {
@@ -82,7 +85,8 @@ public final class LayoutRepair {
             StoreLayout later = null;
             // Set 0 comes first, because an outdated copy can name a set that has been removed.
             for (int index = 0; later == null && index < known.sets().size(); index++) {
-                StoreLayout copy = LayoutRow.findCopy(store, known.sets().get(index).index());
+                StoreLayout copy =
+                        LayoutRow.findCopy(store, known.sets().get(index).index());
                 if (copy != null && copy.version() > known.version()) later = copy;
             }
             if (later == null) return known;
@@ -90,11 +94,13 @@ public final class LayoutRepair {
         }
     }
 
-    private static Map<ShardLocation, LeaseRecord> readUsedSlots(SlotStore store, StoreLayout layout) throws IOException, InterruptedException {
+    private static Map<ShardLocation, LeaseRecord> readUsedSlots(SlotStore store, StoreLayout layout)
+            throws IOException, InterruptedException {
         Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
         for (int group : layout.listGroups()) {
             for (int start = 0; start < ShardLocation.SLOT_LIMIT; start += PROBES_PER_REQUEST) {
-                List<Integer> part = IntStream.range(start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
+                List<Integer> part = IntStream.range(
+                                start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
                         .boxed()
                         .toList();
                 List<LeaseRecord> leases = store.readLeases(group, part);
@@ -119,7 +125,8 @@ public final class LayoutRepair {
     private ShardLocation createEmptyCopy(ShardLocation lost) throws IOException, InterruptedException {
         ShardLocation location = Rebalancer.findUnusedSlot(store, lost, lost.group());
         store.write(
-                location.group(), DataLossMarker.createOperations(location.slot(), LeaseRecord.INITIAL, historyId, epoch));
+                location.group(),
+                DataLossMarker.createOperations(location.slot(), LeaseRecord.INITIAL, historyId, epoch));
         return location;
     }
 
@@ -128,7 +135,9 @@ public final class LayoutRepair {
             ShardLocation location = copy.getKey();
             ShardLocation current = layout.getLocation(layout.getShardOfSlot(location.slot()));
             if (location.equals(current) || Seals.isDropped(copy.getValue())) continue;
-            store.writeOperation(location.group(), Seals.createDrop(location.slot(), copy.getValue().epoch()));
+            store.writeOperation(
+                    location.group(),
+                    Seals.createDrop(location.slot(), copy.getValue().epoch()));
         }
     }
 }

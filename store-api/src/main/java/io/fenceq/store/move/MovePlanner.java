@@ -1,7 +1,5 @@
 package io.fenceq.store.move;
 
-import java.util.function.IntUnaryOperator;
-
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.StoreLayout;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Selects the fewest moves after which the groups of the remaining sets have equally many shards. Each group gives up, and receives,
@@ -67,7 +66,8 @@ final class MovePlanner {
                 .forEach((setIndex, quota) -> quotasByGroup.putAll(divideCount(
                         quota,
                         layout.listGroups(setIndex),
-                        group -> Objects.requireNonNull(shardsByGroup.get(group)).size(),
+                        group ->
+                                Objects.requireNonNull(shardsByGroup.get(group)).size(),
                         firstGroup)));
         return quotasByGroup;
     }
@@ -76,7 +76,8 @@ final class MovePlanner {
     private static Map<Integer, Integer> divideCount(
             int count, List<Integer> holders, IntUnaryOperator getCurrentCount, int pinnedHolder) {
         List<Integer> sorted = holders.stream()
-                .sorted(Comparator.<Integer, Boolean>comparing(holder -> count >= holders.size() || holder != pinnedHolder)
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                holder -> count >= holders.size() || holder != pinnedHolder)
                         .thenComparingInt(holder -> -getCurrentCount.applyAsInt(holder)))
                 .toList();
         Map<Integer, Integer> quotas = new TreeMap<>();

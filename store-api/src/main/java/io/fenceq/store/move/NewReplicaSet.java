@@ -58,7 +58,9 @@ public record NewReplicaSet(long id, List<ReplicaSetEntry.Node> nodes, List<Shar
         for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
             store.write(
                     group.getKey(),
-                    group.getValue().stream().map(slot -> Seals.createDrop(slot, 0)).toList());
+                    group.getValue().stream()
+                            .map(slot -> Seals.createDrop(slot, 0))
+                            .toList());
         }
         requireUnusedSlots(store, slotsByGroup);
     }

@@ -79,8 +79,8 @@ public final class Rebalancer {
                 if (layout.moves().isEmpty()) layout = planMoves(layout);
                 if (layout.moves().isEmpty()) return removeLeavingSets(layout);
                 if (planCount == MAX_PLAN_COUNT) {
-                    throw new IOException("the store deleted commits before " + layout.moves().size()
-                            + " copies had read them; repeat the command under less load");
+                    throw new IOException("the store deleted commits before "
+                            + layout.moves().size() + " copies had read them; repeat the command under less load");
                 }
                 host.onPlanned(layout);
                 layout = runMoves(layout, this::moveShard);
@@ -123,13 +123,15 @@ public final class Rebalancer {
     }
 
     private StoreLayout planMoves(StoreLayout layout) throws IOException, InterruptedException {
-        if (MovePlanner.selectTargetGroups(layout, new long[layout.getShardCount()]).isEmpty()) return layout;
+        if (MovePlanner.selectTargetGroups(layout, new long[layout.getShardCount()])
+                .isEmpty()) return layout;
         long[] earlierSequences = readSequences(layout);
         host.sleep(LOAD_SAMPLE_DURATION);
         long[] commitCounts = readSequences(layout);
         Arrays.setAll(commitCounts, shard -> commitCounts[shard] - earlierSequences[shard]);
         List<ShardMove> moves = new ArrayList<>();
-        for (Map.Entry<Integer, Integer> target : MovePlanner.selectTargetGroups(layout, commitCounts).entrySet()) {
+        for (Map.Entry<Integer, Integer> target :
+                MovePlanner.selectTargetGroups(layout, commitCounts).entrySet()) {
             ShardLocation source = layout.getLocation(target.getKey());
             moves.add(new ShardMove(source, findUnusedSlot(store, source, target.getValue())));
         }
@@ -145,7 +147,8 @@ public final class Rebalancer {
                     .toList();
             List<LeaseRecord> leases = store.readLeases(group, slots);
             for (int index = 0; index < slots.size(); index++)
-                sequences[layout.getShardOfSlot(slots.get(index))] = leases.get(index).lastSequence();
+                sequences[layout.getShardOfSlot(slots.get(index))] =
+                        leases.get(index).lastSequence();
         }
         return sequences;
     }
@@ -191,7 +194,8 @@ public final class Rebalancer {
                     failure = cause;
                 }
             }
-            layout = updateLayout(current -> current.withLocations(sealedMoves.stream().map(ShardMove::target).toList())
+            layout = updateLayout(current -> current.withLocations(
+                            sealedMoves.stream().map(ShardMove::target).toList())
                     .withMoves(current.moves().stream()
                             .filter(move -> !finishedMoves.contains(move))
                             .toList()));

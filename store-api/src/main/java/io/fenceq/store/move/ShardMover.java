@@ -41,7 +41,11 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
     public void moveShard(ShardMove move, PageListener listener) throws IOException, InterruptedException {
         if (isSealed(move)) return;
         ShardImporter importer = ShardImporter.open(
-                stream, move.source(), new Target(store, move.target().group()), move.target().slot(), randomIds.getAsLong());
+                stream,
+                move.source(),
+                new Target(store, move.target().group()),
+                move.target().slot(),
+                randomIds.getAsLong());
         do listener.onPageCopied();
         while (importer.copyRows());
         for (int freezeCount = 0; freezeCount < MAX_FREEZE_COUNT; freezeCount++) {
@@ -70,7 +74,9 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
             LeaseRecord source = store.readLease(move.source());
             if (Seals.isFrozen(source)) source = freezeSource(move, source);
             if (target.equals(Seals.findTarget(source))) return false;
-            store.writeOperation(target.group(), Seals.createDrop(target.slot(), acquired.lease().epoch()));
+            store.writeOperation(
+                    target.group(),
+                    Seals.createDrop(target.slot(), acquired.lease().epoch()));
             ShardImporter.releaseCommits(stream, move.source(), target.slot());
         }
     }
@@ -110,7 +116,8 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
         LeaseRecord lease = knownLease;
         while (!Seals.isSealed(lease)) {
             WriteResult result = store.writeOperation(
-                    move.source().group(), Seals.createFreeze(move.source().slot(), randomIds.getAsLong(), lease.epoch()));
+                    move.source().group(),
+                    Seals.createFreeze(move.source().slot(), randomIds.getAsLong(), lease.epoch()));
             if (result instanceof WriteResult.Acquired acquired) return acquired.lease();
             lease = ((WriteResult.Fenced) result).lease();
         }

@@ -1,13 +1,12 @@
 package io.fenceq.store.stream;
 
-import io.fenceq.store.LeaseRules;
-import io.fenceq.store.Seals;
-import io.fenceq.store.ShardLocation;
-
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
@@ -62,7 +61,8 @@ public final class ShardImporter {
      * @param owner a new random ID, not 0
      * @throws IOException without changing the target, if anything but an importer has acquired it
      */
-    public static ShardImporter open(ShardStream source, ShardLocation location, Target target, int targetShard, long owner)
+    public static ShardImporter open(
+            ShardStream source, ShardLocation location, Target target, int targetShard, long owner)
             throws IOException, InterruptedException {
         var importer = new ShardImporter(source, location, target, targetShard, owner);
         importer.acquireTarget();
@@ -143,8 +143,8 @@ public final class ShardImporter {
         if (!(result instanceof WriteResult.Acquired acquired)) throw createFencedError(result);
         epoch = acquired.lease().epoch();
         targetLease = acquired.lease();
-        ReadResult row = target.read(
-                new ReadOperation.Get(targetShard, epoch, targetLease.lastSequence(), List.of(ImportProgress.createKey())));
+        ReadResult row = target.read(new ReadOperation.Get(
+                targetShard, epoch, targetLease.lastSequence(), List.of(ImportProgress.createKey())));
         if (!(row instanceof ReadResult.Values values)) throw createFencedError(row);
         byte[] value = values.values().get(0);
         progress = value == null ? null : ImportProgress.decode(value);
@@ -186,8 +186,8 @@ public final class ShardImporter {
         // The time of a dropped slot would expire every row of the target.
         if (Seals.isSealed(sourceLease)) throw new IOException("another process has sealed " + location);
         long sequence = targetLease.lastSequence() + 1;
-        var commit =
-                new WriteOperation.Commit(targetShard, owner, epoch, sequence, sourceLease.shardTimeMillis(), mutations);
+        var commit = new WriteOperation.Commit(
+                targetShard, owner, epoch, sequence, sourceLease.shardTimeMillis(), mutations);
         WriteResult result = target.write(commit);
         if (!result.equals(new WriteResult.Committed(sequence))) throw createFencedError(result);
         targetLease = LeaseRules.decideWrite(targetLease, commit).lease();

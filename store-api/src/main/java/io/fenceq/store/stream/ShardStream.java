@@ -1,7 +1,6 @@
 package io.fenceq.store.stream;
 
 import io.fenceq.store.ShardLocation;
-
 import io.fenceq.store.StoreLayout;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,11 +1,10 @@
 package io.fenceq.store.raft;
 
-import io.fenceq.store.LayoutRow;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.store.DataLossMarker;
+import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
@@ -80,7 +79,8 @@ final class SingleReplicaRecovery implements AutoCloseable {
         consensus.acceptMajorityLoss();
         waitForEveryGroup(group -> consensus.getLog(group).isLeader());
         // The shards of a store that has changed its replica sets can be marked only with the help of all sets.
-        boolean hasStoredLayout = requireNonNull(states.get(0).findLease(LayoutRow.SLOT)).lastSequence() > 0;
+        boolean hasStoredLayout =
+                requireNonNull(states.get(0).findLease(LayoutRow.SLOT)).lastSequence() > 0;
         if (!lock.isLocked() || hasStoredLayout) return;
         for (int group = 0; group < states.size(); group++) {
             while (!tryMarkShards(group)) Thread.sleep(POLL_INTERVAL_MILLIS);

@@ -1,10 +1,9 @@
 package io.fenceq.store.raft;
 
-import com.google.protobuf.ByteString;
-
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.ConsensusOptions;
@@ -202,7 +201,8 @@ public final class StoreNode implements AutoCloseable {
         List<GroupReplica> groups = IntStream.range(0, groupCount)
                 .mapToObj(group -> createReplica(group, consensus, states.get(group)))
                 .toList();
-        Host host = new Host(options, consensus, states, directory, recoveryLock, health, new AppliedLayout(states.get(0)));
+        Host host =
+                new Host(options, consensus, states, directory, recoveryLock, health, new AppliedLayout(states.get(0)));
         StoreServer server = addResource(new StoreServer(eventLoop, security, host, groups, options.writeTimeouts()));
         addResource(TransportServer.bind(
                 eventLoop,

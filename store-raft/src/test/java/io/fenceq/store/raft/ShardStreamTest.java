@@ -149,7 +149,9 @@ final class ShardStreamTest {
             try (ShardStream stream = connectStream(cluster)) {
                 var position = new StreamPosition(readPosition(stream, 0).log(), Map.of(1, LeaseRecord.INITIAL));
                 assertThrows(StreamGapException.class, () -> stream.readCommits(position, ShardStream.END_OF_LOG));
-                assertThrows(StreamGapException.class, () -> stream.readRows(stream.getLayout().getLocation(0), new byte[0], 1_000_000));
+                assertThrows(
+                        StreamGapException.class,
+                        () -> stream.readRows(stream.getLayout().getLocation(0), new byte[0], 1_000_000));
 
                 // The next leader's log has no such entry of the previous term.
                 LogPosition known = position.log();
@@ -207,7 +209,8 @@ final class ShardStreamTest {
                 return store.read(operation);
             }
         };
-        return ShardImporter.open(stream, stream.getLayout().getLocation(SHARD), target, TARGET_SHARD, random.nextLong() | 1);
+        return ShardImporter.open(
+                stream, stream.getLayout().getLocation(SHARD), target, TARGET_SHARD, random.nextLong() | 1);
     }
 
     /** These rows lie between the keys of the random operations, and make the copy take many pages. */

@@ -62,7 +62,10 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
                 .mapToObj(index -> new ReplicaSetEntry(index, index, List.of(), false))
                 .toList();
         initialLayout = new StoreLayout(
-                seed, 1, sets, StoreLayout.createRoundRobin(seed, groupCount, shardCount).groupByShard());
+                seed,
+                1,
+                sets,
+                StoreLayout.createRoundRobin(seed, groupCount, shardCount).groupByShard());
         layout = initialLayout;
         for (int group = 0; group < groupCount; group++) logs.add(new Log());
     }
@@ -74,7 +77,8 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
     /** Writes to the current location of the shard that {@code operation} names. */
     public WriteResult write(WriteOperation operation) {
         ShardLocation location = locateShard(operation.shard());
-        return appendEntry(location.group(), List.of(operation.withSlot(location.slot()))).get(0);
+        return appendEntry(location.group(), List.of(operation.withSlot(location.slot())))
+                .get(0);
     }
 
     public ShardModel getShard(int shard) {
@@ -84,7 +88,8 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
     /** Follows the seals from the shard's first location. */
     public ShardLocation locateShard(int shard) {
         ShardLocation location = initialLayout.getLocation(shard);
-        for (ShardLocation target; (target = Seals.findTarget(getCopy(location).getLease())) != null; ) location = target;
+        for (ShardLocation target; (target = Seals.findTarget(getCopy(location).getLease())) != null; )
+            location = target;
         return location;
     }
 
@@ -184,7 +189,8 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
             if (!LeaseRules.isExpired(expiresAtMillis, state.getLease().shardTimeMillis()))
                 rows.put(row.getKey(), row.getValue().value(), expiresAtMillis);
         }
-        return new RowPage(createPosition(location.group(), snapshot.index()), state.getLease(), rows.build(), nextCursor);
+        return new RowPage(
+                createPosition(location.group(), snapshot.index()), state.getLease(), rows.build(), nextCursor);
     }
 
     @Override
@@ -223,7 +229,8 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
     private List<WriteResult> appendEntry(int group, List<WriteOperation> operations) {
         logs.get(group).entries.add(operations);
         return operations.stream()
-                .map(operation -> getCopy(new ShardLocation(group, operation.shard())).applyOperation(operation))
+                .map(operation ->
+                        getCopy(new ShardLocation(group, operation.shard())).applyOperation(operation))
                 .toList();
     }
 

@@ -1,21 +1,20 @@
 package io.fenceq.store.testing;
 
-import io.fenceq.store.ReadOperation;
-import io.fenceq.store.ReadResult;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadOperation;
+import io.fenceq.store.ReadResult;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The lease and all rows of one shard, for comparisons of a source with its copy. */
 public final class ShardModel implements Mutations.Visitor {
@@ -42,7 +41,10 @@ public final class ShardModel implements Mutations.Visitor {
         List<byte @Nullable []> values = new ArrayList<>();
         for (byte[] key : get.keys()) {
             Row row = rowsByKey.get(key);
-            values.add(row == null || LeaseRules.isExpired(row.expiresAtMillis(), lease.shardTimeMillis()) ? null : row.value());
+            values.add(
+                    row == null || LeaseRules.isExpired(row.expiresAtMillis(), lease.shardTimeMillis())
+                            ? null
+                            : row.value());
         }
         return new ReadResult.Values(lease.lastSequence(), values);
     }

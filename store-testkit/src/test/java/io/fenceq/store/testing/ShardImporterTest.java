@@ -124,7 +124,9 @@ final class ShardImporterTest {
     void refusesTheCopyOfAnotherShardOrStore() throws Exception {
         writeToSource(20);
         copyAllRows();
-        assertThrows(IOException.class, () -> ShardImporter.open(source, source.locateShard(1), new Target(), TARGET_SHARD, ++lastOwner));
+        assertThrows(
+                IOException.class,
+                () -> ShardImporter.open(source, source.locateShard(1), new Target(), TARGET_SHARD, ++lastOwner));
         source = new InMemoryShardStream(2, 2, 1);
         writeToSource(50);
         assertThrows(StreamGapException.class, () -> openImporter().applyCommits());

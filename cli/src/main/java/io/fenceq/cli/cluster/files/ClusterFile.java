@@ -1,8 +1,5 @@
 package io.fenceq.cli.cluster.files;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,8 +8,10 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The content of cluster.json.
@@ -63,7 +62,8 @@ public record ClusterFile(int formatVersion, boolean isInitialized, List<Cluster
     /** Returns the store nodes of each replica set, by its index. */
     public List<List<ClusterNode>> listReplicaSets() {
         return List.copyOf(findNodes(ClusterNode.STORE_ROLE).stream()
-                .collect(Collectors.groupingBy(node -> node.findOption("--nodes"), LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        node -> node.findOption("--nodes"), LinkedHashMap::new, Collectors.toList()))
                 .values());
     }
 

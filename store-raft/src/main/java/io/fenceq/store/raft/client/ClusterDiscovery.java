@@ -1,17 +1,13 @@
 package io.fenceq.store.raft.client;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import io.fenceq.store.ReplicaSetEntry;
-import io.fenceq.store.StoreLayout;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.stream.IntStream;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.fenceq.store.ReplicaSetEntry;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.Messages;
@@ -23,8 +19,10 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,7 +75,8 @@ record ClusterDiscovery(
                     List<SeedResponse> results =
                             responses.stream().map(CompletableFuture::join).toList();
                     return mergeResponses(results)
-                            .thenCompose(layout -> requireMajorityOfSeeds(results, layout).thenApply(ignored -> layout));
+                            .thenCompose(layout ->
+                                    requireMajorityOfSeeds(results, layout).thenApply(ignored -> layout));
                 });
     }
 
@@ -181,12 +181,13 @@ record ClusterDiscovery(
             ReplicaSetEntry set = layout.findSetById(description.layout().clusterId());
             StoreLayout copy = description.findStoredLayout();
             if (set != null) {
-                layout = layout.withSet(set.withNodes(Stream.concat(set.nodes().stream(), description.listNodes().stream())
-                        .distinct()
-                        .toList()));
+                layout = layout.withSet(
+                        set.withNodes(Stream.concat(set.nodes().stream(), description.listNodes().stream())
+                                .distinct()
+                                .toList()));
             } else if (copy == null || copy.clusterId() != layout.clusterId()) {
-                return CompletableFuture.failedFuture(new InvalidSeedsException(
-                        "the store nodes belong to different clusters: " + response.address()
+                return CompletableFuture.failedFuture(
+                        new InvalidSeedsException("the store nodes belong to different clusters: " + response.address()
                                 + " is in no replica set of the store with clusterId " + layout.clusterId()));
             }
         }
@@ -239,7 +240,8 @@ record ClusterDiscovery(
                                 set.replicaSet().index(), set.layout().clusterId(), set.listNodes(), false))
                         .toList(),
                 IntStream.range(0, first.getShardCount())
-                        .mapToObj(shard -> sets.get(0).replicaSet().getSetIndex(shard) * first.groupCount() + first.getGroup(shard))
+                        .mapToObj(shard -> sets.get(0).replicaSet().getSetIndex(shard) * first.groupCount()
+                                + first.getGroup(shard))
                         .toList());
     }
 

@@ -1,12 +1,11 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.store.LayoutCodec;
-import io.fenceq.store.StoreLayout;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fenceq.store.LayoutCodec;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
 import io.fenceq.store.raft.rpc.Messages;

@@ -1,26 +1,15 @@
 package io.fenceq.store.raft.client;
 
-import java.util.concurrent.TimeoutException;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.hash.Hashing;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.RetryingSlotStore;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.SlotStore;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
-import com.google.common.hash.Hashing;
-import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
-import io.fenceq.store.WriteOperation;
-import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.codec.WriteCodec;
 import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
@@ -28,7 +17,6 @@ import io.fenceq.store.raft.rpc.GroupLeader;
 import io.fenceq.store.raft.rpc.Lists;
 import io.fenceq.store.raft.rpc.LoggedOperations;
 import io.fenceq.store.raft.rpc.Messages;
-import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.rpc.StreamChunk;
 import io.fenceq.store.stream.CommitPage;
 import io.fenceq.store.stream.LogPosition;
@@ -46,11 +34,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The shard stream of the built-in store. The leaders serve rows from a recent snapshot, and commits from their logs. */
 public final class RaftShardStream implements ShardStream {
@@ -72,7 +64,8 @@ public final class RaftShardStream implements ShardStream {
             var stream = new RaftShardStream(
                     eventLoop,
                     CompletableFuture.supplyAsync(
-                                    () -> new ShardedStore(eventLoop, security, seedAddresses, clientName, layout), eventLoop)
+                                    () -> new ShardedStore(eventLoop, security, seedAddresses, clientName, layout),
+                                    eventLoop)
                             .join());
             if (layout.version() == 0) stream.checkBinding();
             return stream;
@@ -117,12 +110,14 @@ public final class RaftShardStream implements ShardStream {
     }
 
     @Override
-    public RowPage readRows(ShardLocation location, byte[] cursor, long minLogIndex) throws IOException, InterruptedException {
+    public RowPage readRows(ShardLocation location, byte[] cursor, long minLogIndex)
+            throws IOException, InterruptedException {
         Group group = getGroup(location.group());
         NANOSECONDS.sleep(group.nextPageNanos - System.nanoTime());
         long startNanos = System.nanoTime();
         group.measureCommitLatency();
-        StreamChunk result = StoreAdmin.retryCall(TIMEOUT, () -> group.requestRows(location.slot(), cursor, minLogIndex));
+        StreamChunk result =
+                StoreAdmin.retryCall(TIMEOUT, () -> group.requestRows(location.slot(), cursor, minLogIndex));
         long endNanos = System.nanoTime();
         group.nextPageNanos = endNanos + group.throttle.computePauseNanos(endNanos - startNanos);
         return createPage(group, result, minLogIndex);
@@ -152,7 +147,8 @@ public final class RaftShardStream implements ShardStream {
     private static RowPage createPage(Group group, StreamChunk result, long minLogIndex) throws StreamGapException {
         // The leader has taken this snapshot after a write of its own.
         if (result.index() < minLogIndex) {
-            throw new StreamGapException("the reader is at log index " + minLogIndex + ", but the log ends at " + result.index());
+            throw new StreamGapException(
+                    "the reader is at log index " + minLogIndex + ", but the log ends at " + result.index());
         }
         ExportChunk chunk = result.chunk();
         return new RowPage(
@@ -207,7 +203,9 @@ public final class RaftShardStream implements ShardStream {
         try {
             List<GroupLeader> leaders = eventLoop
                     .submit(() -> groups.stream()
-                            .flatMap(group -> Optional.ofNullable(store.findClientById(group.setId)).flatMap(client -> client.findLeader(group.index)).stream())
+                            .flatMap(group -> Optional.ofNullable(store.findClientById(group.setId))
+                                    .flatMap(client -> client.findLeader(group.index))
+                                    .stream())
                             .toList())
                     .get();
             if (leaders.size() < groups.size()) return Optional.empty();
@@ -233,7 +231,12 @@ public final class RaftShardStream implements ShardStream {
         ReplicaSetEntry set = layout.findSet(layout.getSetIndex(groupIndex));
         if (set == null) return null;
         int index = groupIndex % layout.groupsPerSet();
-        long logId = Hashing.sha256().newHasher().putLong(set.id()).putInt(index).hash().asLong();
+        long logId = Hashing.sha256()
+                .newHasher()
+                .putLong(set.id())
+                .putInt(index)
+                .hash()
+                .asLong();
         return groupsByLogId.computeIfAbsent(logId, unused -> new Group(set.id(), index, logId));
     }
 
@@ -258,8 +261,8 @@ public final class RaftShardStream implements ShardStream {
         return listGroups().stream()
                 .filter(group -> group.logId == logId)
                 .findFirst()
-                .orElseThrow(() ->
-                        new StreamGapException("the reader's position is of another store, or of a removed replica set"));
+                .orElseThrow(() -> new StreamGapException(
+                        "the reader's position is of another store, or of a removed replica set"));
     }
 
     /** Unlike a broker, a reader binds no set. */
@@ -274,9 +277,8 @@ public final class RaftShardStream implements ShardStream {
 
     private static Optional<List<LogPosition>> decodeCut(List<Group> groups, ByteBuf body) {
         if (body.readInt() != groups.size()) return Optional.empty();
-        return Optional.of(groups.stream()
-                .map(group -> group.decodePosition(body))
-                .toList());
+        return Optional.of(
+                groups.stream().map(group -> group.decodePosition(body)).toList());
     }
 
     private final class Group {

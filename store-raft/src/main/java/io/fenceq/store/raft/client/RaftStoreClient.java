@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.client;
 
-import io.fenceq.transport.Endpoint;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceq.store.Member;
@@ -20,6 +18,7 @@ import io.fenceq.store.raft.rpc.GroupLeader;
 import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.ViewUpdate;
 import io.fenceq.transport.Addresses;
+import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.fenceq.transport.Handshake;
 import io.fenceq.transport.Purpose;
@@ -104,7 +103,12 @@ public final class RaftStoreClient implements Store {
             EventLoop eventLoop, TransportSecurity security, ClusterDescription cluster) {
         return CompletableFuture.supplyAsync(
                 () -> new RaftStoreClient(
-                        eventLoop, security, cluster.layout(), cluster.replicas(), List.of(), Messages.RECOVERY_CLIENT_NAME),
+                        eventLoop,
+                        security,
+                        cluster.layout(),
+                        cluster.replicas(),
+                        List.of(),
+                        Messages.RECOVERY_CLIENT_NAME),
                 eventLoop);
     }
 

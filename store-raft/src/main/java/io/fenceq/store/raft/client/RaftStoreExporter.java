@@ -1,25 +1,21 @@
 package io.fenceq.store.raft.client;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import io.fenceq.store.LayoutCodec;
 import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.MutationReader;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
-import io.fenceq.store.StoreLayout;
-import java.util.Arrays;
-
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Throwables;
-import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.StoreExporter;
+import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.client.AdminConnection.Request;
-import io.fenceq.store.raft.rpc.ClusterDescription;
 import io.fenceq.store.raft.rpc.ExportChunk;
 import io.fenceq.store.raft.rpc.Messages;
-import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.EventLoops;
 import io.fenceq.transport.TransportSecurity;
@@ -27,6 +23,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +45,6 @@ public final class RaftStoreExporter implements StoreExporter {
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(3);
     private static final String CLIENT_NAME = "backup";
 
-
     private record NodeId(Endpoint endpoint, long clusterId) {}
 
     private record Export(NodeId node, int group, long id) {}
@@ -69,8 +65,7 @@ public final class RaftStoreExporter implements StoreExporter {
         this.security = security;
         try {
             layout = StoreAdmin.retryCall(
-                    CONNECT_TIMEOUT,
-                    new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::findLayout);
+                    CONNECT_TIMEOUT, new ClusterDiscovery(eventLoop, security, seedAddresses, CLIENT_NAME)::findLayout);
             exportedLayout = layout;
         } catch (IOException | InterruptedException e) {
             close();
@@ -101,7 +96,8 @@ public final class RaftStoreExporter implements StoreExporter {
                 location = target;
                 continue;
             }
-            if (Seals.isSealed(chunk.lease()) || (location.slot() != shard && chunk.lease().epoch() == 0))
+            if (Seals.isSealed(chunk.lease())
+                    || (location.slot() != shard && chunk.lease().epoch() == 0))
                 throw new IOException("the store has lost " + location + "; run `fenceq store recover`");
             consumer.acceptChunk(chunk.rows());
             nextKey = chunk.nextKey();
@@ -125,7 +121,8 @@ public final class RaftStoreExporter implements StoreExporter {
     /** Checks that the sets belong together, and reads the layout. */
     private void readIdentities() throws IOException, InterruptedException {
         for (ReplicaSetEntry set : layout.sets()) {
-            Export export = requireNonNull(exportsByGroup.get(LayoutRow.getLocation(layout, set.index()).group()));
+            Export export = requireNonNull(exportsByGroup.get(
+                    LayoutRow.getLocation(layout, set.index()).group()));
             ExportChunk chunk = readChunk(export, LayoutRow.SLOT, new byte[0]);
             if (LayoutRow.isBoundToOtherStore(chunk.lease(), layout.clusterId()))
                 throw ShardedStore.createBindingError(layout, set.index());
@@ -170,8 +167,7 @@ public final class RaftStoreExporter implements StoreExporter {
                         .forEach((id, exportId) -> exportsByGroup.put(
                                 id,
                                 new Export(
-                                        requireNonNull(leadersByGroup.get(id)),
-                                        id % layout.groupsPerSet(), exportId)));
+                                        requireNonNull(leadersByGroup.get(id)), id % layout.groupsPerSet(), exportId)));
             } catch (ExecutionException e) {
                 if (tryCount == MAX_SNAPSHOT_TRIES)
                     throw new IOException(Throwables.getRootCause(e).getMessage(), e);
@@ -191,13 +187,15 @@ public final class RaftStoreExporter implements StoreExporter {
                     }));
         } catch (IOException e) {
             throw new IOException(
-                    "group " + id % layout.groupsPerSet() + " of replica set " + set.index() + " has no leader: " + e.getMessage(),
+                    "group " + id % layout.groupsPerSet() + " of replica set " + set.index() + " has no leader: "
+                            + e.getMessage(),
                     e);
         }
     }
 
     private <T> Request<T> createRequest(byte type, int id, long pauseId, Function<ByteBuf, T> decoder) {
-        return new Request<>(type, body -> body.writeInt(id % layout.groupsPerSet()).writeLong(pauseId), decoder, TIMEOUT);
+        return new Request<>(
+                type, body -> body.writeInt(id % layout.groupsPerSet()).writeLong(pauseId), decoder, TIMEOUT);
     }
 
     private <T> Map<Integer, T> callLeaders(Map<Integer, NodeId> leadersByGroup, Function<Integer, Request<T>> requests)

@@ -58,7 +58,8 @@ public final class ReplicaSetAdmin implements AutoCloseable {
             NewReplicaSet set = describeNewSet(address, layout);
             ReplicaSetEntry known = layout.findSetById(set.id());
             if (known != null && removedIndexes.contains(known.index()))
-                throw new IOException("replica set " + known.index() + " is both added and removed; nothing was changed");
+                throw new IOException(
+                        "replica set " + known.index() + " is both added and removed; nothing was changed");
             setsById.putIfAbsent(set.id(), set);
         }
         var random = new SecureRandom();
@@ -77,7 +78,8 @@ public final class ReplicaSetAdmin implements AutoCloseable {
         int groupCount = set.layout().groupCount();
         if (shardCount != layout.getShardCount() || groupCount != layout.groupsPerSet()) {
             throw new IOException("the replica set at " + address + " has " + shardCount + " shards and " + groupCount
-                    + " groups; create it with --shards " + layout.getShardCount() + " --groups " + layout.groupsPerSet());
+                    + " groups; create it with --shards " + layout.getShardCount() + " --groups "
+                    + layout.groupsPerSet());
         }
         return new NewReplicaSet(set.layout().clusterId(), set.listNodes(), set.listInitialLocations());
     }

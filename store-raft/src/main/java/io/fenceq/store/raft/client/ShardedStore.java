@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.client;
 
 import io.fenceq.store.LayoutCodec;
-
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
@@ -17,13 +16,11 @@ import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.TransportSecurity;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +98,8 @@ final class ShardedStore implements Store {
             var get = new ReadOperation.Get(
                     LayoutRow.SLOT, Long.MAX_VALUE, probe.lease().lastSequence(), List.of(LayoutRow.createKey()));
             read(0, List.of(get), rows -> {
-                if (rows.get(0) instanceof ReadResult.Values row) adoptStoredLayout(row.values().get(0), result);
+                if (rows.get(0) instanceof ReadResult.Values row)
+                    adoptStoredLayout(row.values().get(0), result);
                 else readCurrentLayout(result);
             });
         });

@@ -51,7 +51,8 @@ public final class WriteCodec {
         List<WriteOperation> operations = decodeRequest(request.duplicate());
         long mutationBytes = 0;
         for (WriteOperation operation : operations) {
-            if (!isShardOfGroup.test(operation.shard()) && !operation.equals(WriteOperation.createLeaseProbe(operation.shard()))) {
+            if (!isShardOfGroup.test(operation.shard())
+                    && !operation.equals(WriteOperation.createLeaseProbe(operation.shard()))) {
                 throw new IllegalArgumentException("shard " + operation.shard() + " is not in this store group");
             }
             if (operation instanceof WriteOperation.Commit commit) {

@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.rpc;
 
 import com.google.protobuf.ByteString;
-
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Frames;
 import io.netty.buffer.ByteBuf;

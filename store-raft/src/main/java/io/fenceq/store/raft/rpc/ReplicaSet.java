@@ -1,11 +1,9 @@
 package io.fenceq.store.raft.rpc;
 
-import io.fenceq.store.LayoutRow;
-import io.fenceq.store.ReplicaSetEntry;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.fenceq.store.raft.codec.WriteCodec;
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.ReplicaSetEntry;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

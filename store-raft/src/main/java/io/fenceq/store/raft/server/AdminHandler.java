@@ -35,7 +35,11 @@ record AdminHandler(StoreHost host, List<GroupReplica> groups, ExportHandler exp
             case Messages.DESCRIBE_CLUSTER ->
                 connection.send(
                         host.isInitialized()
-                                ? new ClusterDescription(host.getLayout(), host.getReplicas(), host.getReplicaSet(), host.getStoredLayout())
+                                ? new ClusterDescription(
+                                                host.getLayout(),
+                                                host.getReplicas(),
+                                                host.getReplicaSet(),
+                                                host.getStoredLayout())
                                         .encode(startResult(requestId))
                                 : Messages.encodeRetry(requestId, "the store is not initialized"));
             case Messages.LIST_KNOWN_ADDRESSES ->

@@ -1,10 +1,9 @@
 package io.fenceq.store.raft.server;
 
-import com.google.protobuf.ByteString;
-
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.store.ReadResult;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.TimeoutInjector;
@@ -154,7 +153,10 @@ public final class InMemoryStoreServer implements AutoCloseable {
                 }
                 case Messages.DESCRIBE_CLUSTER ->
                     connection.send(new ClusterDescription(
-                                    layout, List.of(new Endpoint(NODE_NAME, getAddress())), ReplicaSet.SINGLE, ByteString.EMPTY)
+                                    layout,
+                                    List.of(new Endpoint(NODE_NAME, getAddress())),
+                                    ReplicaSet.SINGLE,
+                                    ByteString.EMPTY)
                             .encode(Messages.startFrame(Messages.RESULT, requestId)));
                 case Messages.PING -> sendState(connection);
                 default ->

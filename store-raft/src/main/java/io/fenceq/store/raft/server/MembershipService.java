@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.server;
 
 import com.google.protobuf.ByteString;
-
 import io.fenceq.store.Member;
 import io.fenceq.store.raft.rpc.Heartbeat;
 import io.fenceq.store.raft.rpc.Members;
@@ -189,7 +188,8 @@ final class MembershipService implements MemberRegistry.Listener {
             }
         }
         ByteString changedLayout = isLayoutChanged ? layout : ByteString.EMPTY;
-        ViewUpdate delta = new ViewUpdate(publishedVersion, publishedDigest, removedNames, updatedMembers, changedLayout);
+        ViewUpdate delta =
+                new ViewUpdate(publishedVersion, publishedDigest, removedNames, updatedMembers, changedLayout);
         isLayoutChanged = false;
         subscribers.forEach(subscriber -> subscriber.sendViewUpdate(delta));
         changedNames.clear();

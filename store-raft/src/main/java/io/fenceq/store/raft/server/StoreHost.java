@@ -1,7 +1,6 @@
 package io.fenceq.store.raft.server;
 
 import com.google.protobuf.ByteString;
-
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.consensus.LeaderZones;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;

@@ -1,7 +1,5 @@
 package io.fenceq.store.raft.state;
 
-import io.fenceq.store.Seals;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.store.LeaseRecord;
@@ -9,6 +7,7 @@ import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.raft.consensus.StatePosition;

@@ -41,7 +41,7 @@ public final class LayoutCodec {
         return bytes.toByteArray();
     }
 
-    /** @throws IllegalArgumentException if {@code encoded} is malformed or has an unknown format version */
+    /** Throws {@link IllegalArgumentException} if {@code encoded} is malformed or has an unknown format version */
     public static StoreLayout decode(byte[] encoded) {
         try (var input = new DataInputStream(new ByteArrayInputStream(encoded))) {
             int formatVersion = input.readUnsignedByte();

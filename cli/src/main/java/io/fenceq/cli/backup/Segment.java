@@ -45,7 +45,7 @@ record Segment(SegmentHeader header, FollowerState state, List<ShardMutations> r
 
     /** Returns the lease that each shard has in the source after this segment. */
     Map<Integer, LeaseRecord> collectLeases() {
-        return state.collectLeases();
+        return state.shards.collectLeases(header.shardCount());
     }
 
     byte[] encode() throws IOException {

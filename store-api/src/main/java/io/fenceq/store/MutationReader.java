@@ -40,9 +40,10 @@ public final class MutationReader {
         return Byte.toUnsignedInt(encoded[offset + 1]);
     }
 
-    /** Returns the length of the encoding of the valid put that starts at {@code offset}. */
-    public static int getPutLengthAt(byte[] encoded, int offset) {
+    /** Returns the length of the encoding of the valid mutation that starts at {@code offset}. */
+    public static int getLengthAt(byte[] encoded, int offset) {
         int lengthOffset = getKeyOffsetAt(offset) + getKeyLengthAt(encoded, offset);
+        if (isDeleteAt(encoded, offset)) return lengthOffset - offset;
         int expiryBytes = encoded[offset] == Mutations.EXPIRING_PUT ? Long.BYTES : 0;
         return lengthOffset - offset + Integer.BYTES + (int) INT.get(encoded, lengthOffset) + expiryBytes;
     }

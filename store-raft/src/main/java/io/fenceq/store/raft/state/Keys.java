@@ -13,12 +13,17 @@ final class Keys {
 
     /** Reads only the keys' cache lines, and is faster for short keys than the vector loads of {@link Arrays#equals}. */
     static boolean areEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-        if (length < Long.BYTES)
+        if (length < 2 * Long.BYTES || length > 4 * Long.BYTES)
             return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
-        int last = length - Long.BYTES;
-        long difference = (long) WORD.get(left, leftOffset + last) ^ (long) WORD.get(right, rightOffset + last);
-        for (int i = 0; i < last; i += Long.BYTES)
-            difference |= (long) WORD.get(left, leftOffset + i) ^ (long) WORD.get(right, rightOffset + i);
-        return difference == 0;
+        // The first and the last 16 bytes cover the key.
+        int tail = length - 2 * Long.BYTES;
+        return (compareTwoWords(left, leftOffset, right, rightOffset)
+                        | compareTwoWords(left, leftOffset + tail, right, rightOffset + tail))
+                == 0;
+    }
+
+    private static long compareTwoWords(byte[] left, int leftOffset, byte[] right, int rightOffset) {
+        return ((long) WORD.get(left, leftOffset) ^ (long) WORD.get(right, rightOffset))
+                | ((long) WORD.get(left, leftOffset + Long.BYTES) ^ (long) WORD.get(right, rightOffset + Long.BYTES));
     }
 }

@@ -67,7 +67,7 @@ final class MutationBuffer {
     static MutationBuffer copyPuts(int shard, byte[] source, int[] offsets) {
         int[] distinctOffsets = Arrays.stream(offsets).sorted().distinct().toArray();
         int byteCount = 0;
-        for (int offset : distinctOffsets) byteCount += MutationReader.getPutLengthAt(source, offset);
+        for (int offset : distinctOffsets) byteCount += MutationReader.getLengthAt(source, offset);
         MutationBuffer copy = new MutationBuffer(byteCount, distinctOffsets.length);
         copy.firstPosition = -distinctOffsets.length;
         for (int offset : distinctOffsets) {
@@ -76,7 +76,7 @@ final class MutationBuffer {
                     source,
                     MutationReader.getKeyOffsetAt(offset),
                     MutationReader.getKeyLengthAt(source, offset));
-            copy.appendMutation(shard, source, offset, MutationReader.getPutLengthAt(source, offset), keyHash);
+            copy.appendMutation(shard, source, offset, MutationReader.getLengthAt(source, offset), keyHash);
         }
         copy.indexNewMutations();
         return copy;

@@ -71,13 +71,18 @@ final class YoungRing {
         return headers.getInt(oldestOffset);
     }
 
-    MutationReader readOldestRecord() {
-        return new MutationReader(bytes, oldestOffset + HEADER_BYTES, getOldestLength());
+    /** Returns the offset of the oldest record's first mutation. */
+    int getOldestStartOffset() {
+        return oldestOffset + HEADER_BYTES;
+    }
+
+    int getOldestEndOffset() {
+        return getOldestStartOffset() + headers.getInt(oldestOffset + Integer.BYTES);
     }
 
     /** Returns false only if the oldest record has no live put. */
     boolean mayOldestRecordBeLive() {
-        int lastPage = (oldestOffset + HEADER_BYTES + getOldestLength()) >> PAGE_SHIFT;
+        int lastPage = getOldestEndOffset() >> PAGE_SHIFT;
         for (int page = oldestOffset >> PAGE_SHIFT; page <= lastPage; page++) {
             if (liveCountsByPage[page] != 0) return true;
         }
@@ -86,7 +91,7 @@ final class YoungRing {
 
     /** Requires that the oldest record has no live put. */
     void removeOldestRecord() {
-        oldestOffset += HEADER_BYTES + getOldestLength();
+        oldestOffset = getOldestEndOffset();
         if (oldestOffset == wrapOffset) {
             oldestOffset = 0;
             wrapOffset = 0;
@@ -104,7 +109,7 @@ final class YoungRing {
     void removeLivePut(int offset) {
         liveCountsByPage[offset >> PAGE_SHIFT]--;
         liveCount--;
-        liveBytes -= MutationReader.getPutLengthAt(bytes, offset);
+        liveBytes -= MutationReader.getLengthAt(bytes, offset);
     }
 
     private void removeAllRecords() {
@@ -118,7 +123,4 @@ final class YoungRing {
         wrapOffset = 0;
     }
 
-    private int getOldestLength() {
-        return headers.getInt(oldestOffset + Integer.BYTES);
-    }
 }

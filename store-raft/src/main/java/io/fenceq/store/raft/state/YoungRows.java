@@ -30,7 +30,7 @@ final class YoungRows {
     private static final int RING_BYTES_PER_COMMIT_BYTE = 8;
 
     private static final int RING_BYTES_PER_FILTER_BYTE = 256;
-    private static final int CHUNK_LENGTH = 128;
+    private static final int MAX_CHUNK_LENGTH = 128;
 
     private final WriteBehindQueue queue;
     private final RowDatabase database;
@@ -42,10 +42,12 @@ final class YoungRows {
             new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
 
     // A chunk of mutations whose cache misses overlap. It has one more offset, at which its last mutation ends.
-    private final int[] chunkOffsets = new int[CHUNK_LENGTH + 1];
-    private final long[] chunkHashes = new long[CHUNK_LENGTH];
-    private final int[] chunkTags = new int[CHUNK_LENGTH];
-    private final int[] deleteIndexes = new int[CHUNK_LENGTH];
+    private final int[] chunkOffsets = new int[MAX_CHUNK_LENGTH + 1];
+    private final long[] chunkHashes = new long[MAX_CHUNK_LENGTH];
+    private final int[] chunkTags = new int[MAX_CHUNK_LENGTH];
+    private final int[] deleteIndexes = new int[MAX_CHUNK_LENGTH];
+    private int chunkLength;
+    private int chunkDeleteCount;
 
     /** {@code bufferBytes} is the capacity of a buffer of {@code queue}. */
     YoungRows(WriteBehindQueue queue, RowDatabase database, int bufferBytes, Map<Integer, LeaseRecord> leasesByShard) {
@@ -75,12 +77,15 @@ final class YoungRows {
         boolean isInRing = byteCount > 0 && byteCount <= ring.getBytes().length / RING_BYTES_PER_COMMIT_BYTE;
         while (isInRing && !ring.hasSpaceFor(mutations)) promoteOldestCommit();
         byte[] bytes = isInRing ? ring.getBytes() : mutations.getEncoded();
-        var reader = new MutationReader(bytes, isInRing ? ring.addRecord(shard, mutations) : 0, byteCount);
+        int startOffset = isInRing ? ring.addRecord(shard, mutations) : 0;
 
         Lock read = database.getReads().startRead(); // Keeps the memory of the key filters allocated.
         try {
             synchronized (table) {
-                for (int count; (count = readChunk(shard, bytes, reader)) > 0; ) applyChunk(shard, table, bytes, count);
+                for (int offset = startOffset; offset < startOffset + byteCount; offset = chunkOffsets[chunkLength]) {
+readChunk(shard, bytes, offset, startOffset + byteCount);
+applyChunk(shard, table, bytes);
+}
                 table.lease = lease;
                 finishChanges(table);
             }
@@ -99,36 +104,38 @@ final class YoungRows {
         bufferedPuts.forgetWrittenPuts(queue.getFirstReadablePosition(), queue.indexNewMutations());
     }
 
-    /** Reads the next mutations into the chunk's arrays, and returns their number. */
-    private int readChunk(int shard, byte[] bytes, MutationReader reader) {
+    /** Reads the first mutations from {@code startOffset} to {@code endOffset} into the chunk. */
+    private void readChunk(int shard, byte[] bytes, int startOffset, int endOffset) {
         int count = 0;
-        chunkOffsets[0] = reader.getPosition();
-        while (count < CHUNK_LENGTH && reader.readNext()) {
-            long hash = Hashes.hashKey(shard, bytes, reader.getKeyOffset(), reader.getKeyLength());
-            chunkHashes[count] = hash;
-            chunkTags[count] = YoungTable.computeTag(hash, bytes[reader.getKeyOffset()]);
-            chunkOffsets[++count] = reader.getPosition();
-        }
-        return count;
-    }
-
-    private void applyChunk(int shard, YoungTable table, byte[] bytes, int count) {
-        Prefetches.consumeSum(table.prefetchSlots(chunkTags, count)
-                + prefetchFilters(bytes, count)
-                + table.prefetchKeys(chunkTags, count));
-        for (int i = 0; i < count; i++) applyMutation(shard, table, bytes, i);
-    }
-
-    private int prefetchFilters(byte[] bytes, int count) {
         int deleteCount = 0;
-        for (int i = 0; i < count; i++) {
-            deleteIndexes[deleteCount] = i;
-            deleteCount += MutationReader.isDeleteAt(bytes, chunkOffsets[i]) ? 1 : 0;
+        int offset = startOffset;
+        for (; count < MAX_CHUNK_LENGTH && offset < endOffset; count++) {
+            int keyOffset = MutationReader.getKeyOffsetAt(offset);
+            long hash = Hashes.hashKey(shard, bytes, keyOffset, MutationReader.getKeyLengthAt(bytes, offset));
+            chunkOffsets[count] = offset;
+            chunkHashes[count] = hash;
+            chunkTags[count] = YoungTable.computeTag(hash, bytes[keyOffset]);
+            if (MutationReader.isDeleteAt(bytes, offset)) deleteIndexes[deleteCount++] = count;
+            offset += MutationReader.getLengthAt(bytes, offset);
         }
+        chunkOffsets[count] = offset;
+        chunkLength = count;
+        chunkDeleteCount = deleteCount;
+    }
+
+    private void applyChunk(int shard, YoungTable table, byte[] bytes) {
+        Prefetches.consumeSum(table.prefetchSlots(chunkTags, chunkLength)
+                + prefetchFilters()
+                + table.prefetchKeys(chunkTags, chunkLength));
+        for (int i = 0; i < chunkLength; i++) applyMutation(shard, table, bytes, i);
+    }
+
+    private int prefetchFilters() {
         int sum = 0;
-        for (int i = 0; i < deleteCount; i++) sum += bufferedPuts.prefetchKey(chunkHashes[deleteIndexes[i]]);
-        for (int i = 0; i < deleteCount; i++)
-            sum += getStoredKeys(deleteIndexes[i]).prefetchKey(chunkHashes[deleteIndexes[i]]);
+        for (int i = 0; i < chunkDeleteCount; i++) {
+            long hash = chunkHashes[deleteIndexes[i]];
+            sum += bufferedPuts.prefetchKey(hash) + getStoredKeys(deleteIndexes[i]).prefetchKey(hash);
+        }
         return sum;
     }
 
@@ -165,19 +172,21 @@ final class YoungRows {
         if (ring.mayOldestRecordBeLive()) {
             int shard = ring.getOldestShard();
             YoungTable table = requireNonNull(findTable(shard));
-            MutationReader reader = ring.readOldestRecord();
+            int endOffset = ring.getOldestEndOffset();
             synchronized (table) {
-                for (int count; (count = readChunk(shard, ring.getBytes(), reader)) > 0; )
-                    promoteChunk(shard, table, count);
+                for (int offset = ring.getOldestStartOffset(); offset < endOffset; offset = chunkOffsets[chunkLength]) {
+                    readChunk(shard, ring.getBytes(), offset, endOffset);
+                    promoteChunk(shard, table);
+                }
                 finishChanges(table);
             }
         }
         ring.removeOldestRecord();
     }
 
-    private void promoteChunk(int shard, YoungTable table, int count) {
-        Prefetches.consumeSum(table.prefetchSlots(chunkTags, count));
-        for (int i = 0; i < count; i++) {
+    private void promoteChunk(int shard, YoungTable table) {
+        Prefetches.consumeSum(table.prefetchSlots(chunkTags, chunkLength));
+        for (int i = 0; i < chunkLength; i++) {
             int slot = table.findSlotOfPut(chunkTags[i], chunkOffsets[i]);
             if (slot == YoungTable.NONE) continue;
             table.removePut(slot);

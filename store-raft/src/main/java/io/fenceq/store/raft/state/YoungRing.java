@@ -122,5 +122,4 @@ final class YoungRing {
         endOffset = 0;
         wrapOffset = 0;
     }
-
 }

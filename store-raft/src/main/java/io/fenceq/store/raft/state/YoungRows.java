@@ -83,9 +83,9 @@ final class YoungRows {
         try {
             synchronized (table) {
                 for (int offset = startOffset; offset < startOffset + byteCount; offset = chunkOffsets[chunkLength]) {
-readChunk(shard, bytes, offset, startOffset + byteCount);
-applyChunk(shard, table, bytes);
-}
+                    readChunk(shard, bytes, offset, startOffset + byteCount);
+                    applyChunk(shard, table, bytes);
+                }
                 table.lease = lease;
                 finishChanges(table);
             }
@@ -134,7 +134,8 @@ applyChunk(shard, table, bytes);
         int sum = 0;
         for (int i = 0; i < chunkDeleteCount; i++) {
             long hash = chunkHashes[deleteIndexes[i]];
-            sum += bufferedPuts.prefetchKey(hash) + getStoredKeys(deleteIndexes[i]).prefetchKey(hash);
+            sum += bufferedPuts.prefetchKey(hash)
+                    + getStoredKeys(deleteIndexes[i]).prefetchKey(hash);
         }
         return sum;
     }

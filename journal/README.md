@@ -25,6 +25,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
 | [What the flat path gained in a cluster](flat-path-measurements.md) | Alternating runs against 0.4.1, and why the gain is small |
 | [An owner without message objects](flat-owner.md) | Decoding in place, tables by digest, and one output buffer per commit |
+| [Deciding an enqueue without a read](key-filter.md) | Filters of task keys and ordering keys at the owner |
 | [Spacing store requests](request-pacing.md) | When an owner sends a store request |
 | [Dispatch](dispatch.md) | Matching tasks and workers across brokers |
 | [Missed turns](missed-turns.md) | Why no subscribed queue starves |

@@ -113,7 +113,8 @@ class BacklogTest {
                 /* maxPendingBytes= */ 64 << 20,
                 /* maxLeases= */ 4096,
                 /* loadResolution= */ 1_000,
-                /* maxFullMeshSize= */ 16);
+                /* maxFullMeshSize= */ 16,
+                /* filterBytes= */ 1 << 20);
     }
 
     private static long countPointReads(List<ReadOperation> reads, byte table) {

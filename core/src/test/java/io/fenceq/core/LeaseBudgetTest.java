@@ -26,7 +26,8 @@ class LeaseBudgetTest {
             /* maxPendingBytes= */ 64 << 20,
             /* maxLeases= */ MAX_LEASES,
             /* loadResolution= */ 1_000,
-            /* maxFullMeshSize= */ 16));
+            /* maxFullMeshSize= */ 16,
+            /* filterBytes= */ 1 << 20));
 
     /** The queues stall one after another, so each takes all that it can get. */
     @ParameterizedTest

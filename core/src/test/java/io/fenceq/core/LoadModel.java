@@ -65,7 +65,8 @@ final class LoadModel implements Clock {
             /* maxPendingBytes= */ 64 << 20,
             /* maxLeases= */ 16_384,
             /* loadResolution= */ 1_000,
-            /* maxFullMeshSize= */ 16);
+            /* maxFullMeshSize= */ 16,
+            /* filterBytes= */ 1 << 20);
 
     private final TreeMap<Long, Queue<Runnable>> actionsByNanos = new TreeMap<>();
     private final SplittableRandom random;

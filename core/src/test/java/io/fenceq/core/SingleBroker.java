@@ -62,19 +62,7 @@ import java.util.stream.Stream;
 final class SingleBroker implements Clock {
     private static final long MILLISECOND = 1_000_000;
     private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
-    private static final BrokerOptions OPTIONS = new BrokerOptions(
-            /* idBlockSize= */ 3,
-            /* maxBatchBytes= */ 512,
-            /* maxRequestsInFlight= */ 2,
-            /* cacheBytes= */ 0,
-            /* maxPageRows= */ 2,
-            /* maxIndexEntries= */ 16,
-            /* maxCachedQueues= */ 2,
-            /* maxPendingEnqueues= */ 4096,
-            /* maxPendingBytes= */ 64 << 20,
-            /* maxLeases= */ 4096,
-            /* loadResolution= */ 1_000,
-            /* maxFullMeshSize= */ 16);
+    private static final BrokerOptions OPTIONS = createOptions(1 << 20);
 
     static final int SHARD_COUNT = 8;
 
@@ -117,6 +105,28 @@ final class SingleBroker implements Clock {
         this.options = options;
         this.gatewayCount = gatewayCount;
         start();
+    }
+
+    private static BrokerOptions createOptions(long filterBytes) {
+        return new BrokerOptions(
+                /* idBlockSize= */ 3,
+                /* maxBatchBytes= */ 512,
+                /* maxRequestsInFlight= */ 2,
+                /* cacheBytes= */ 0,
+                /* maxPageRows= */ 2,
+                /* maxIndexEntries= */ 16,
+                /* maxCachedQueues= */ 2,
+                /* maxPendingEnqueues= */ 4096,
+                /* maxPendingBytes= */ 64 << 20,
+                /* maxLeases= */ 4096,
+                /* loadResolution= */ 1_000,
+                /* maxFullMeshSize= */ 16,
+                filterBytes);
+    }
+
+    /** Every enqueue of the result reads the store, and no filter loads in the background. */
+    static SingleBroker createWithoutFilters() {
+        return new SingleBroker(createOptions(0));
     }
 
     static SingleBroker createWithTwoGateways() {

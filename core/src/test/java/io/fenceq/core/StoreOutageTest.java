@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** The store answers no read, or no write. */
 class StoreOutageTest {
-    private final SingleBroker broker = new SingleBroker();
+    private final SingleBroker broker = SingleBroker.createWithoutFilters();
 
     @BeforeEach
     void createQueue() {

@@ -84,7 +84,8 @@ public final class Simulation {
                 isRolling ? 1 << 24 : scheduler.drawElement(List.of(500L, 1L << 20)),
                 scheduler.drawElement(List.of(3, 1_000, 1_000)),
                 scheduler.drawElement(List.of(1, 1_000)),
-                scheduler.drawElement(List.of(0, 16)));
+                scheduler.drawElement(List.of(0, 16)),
+                scheduler.drawElement(List.of(0L, 300L, 1L << 20, 1L << 20)));
         int shardCount = scheduler.drawElement(List.of(1, 2, 3, 6));
         return new SimulatedCluster.Topology(
                 // An owner announces tasks to more than four gateways one at a time.

@@ -153,7 +153,7 @@ class SlowStoreGroupScenarioTest {
     }
 
     private static Scenario createBacklogs(int brokerCount, int healthyGroup, long delayNanos) {
-        var scenario = new Scenario(brokerCount, 2, 2);
+        var scenario = Scenario.createWithoutFilters(brokerCount, 2, 2);
         for (int group = 0; group < 2; group++) {
             String queue = "group-" + group;
             Request.Builder creation = Request.newBuilder();

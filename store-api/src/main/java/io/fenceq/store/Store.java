@@ -36,6 +36,12 @@ public interface Store extends AutoCloseable {
     /** Calls {@code callback} once, within the store's timeout, with one result per operation. */
     void read(int group, List<ReadOperation> operations, Consumer<List<ReadResult>> callback);
 
+    /**
+     * Reports that the owner of {@code tenureEpoch} treats the row of {@code key} as absent without reading it. Only the
+     * stores of tests use it, to check that answer.
+     */
+    default void onReadSkipped(int shard, long tenureEpoch, byte[] key) {}
+
     /** Returns whether {@code group} last reported a nearly full disk. It still accepts writes. */
     boolean isSpaceLow(int group);
 

@@ -2,7 +2,10 @@ package io.fenceq.core.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import org.jspecify.annotations.Nullable;
 
 /** One task of an enqueue, in the form in which its row keeps it. */
 public final class NewTask {
@@ -22,6 +25,8 @@ public final class NewTask {
     public long queueId;
     public int callId;
 
+    private @Nullable RowDigest taskRow;
+
     NewTask(
             byte[] taskKey,
             byte[] orderingKey,
@@ -35,6 +40,11 @@ public final class NewTask {
         this.payloadOffset = payloadOffset;
         this.payloadLength = payloadLength;
         this.options = options;
+    }
+
+    public RowDigest getTaskRow(RowKeys rowKeys) {
+        if (taskRow == null) taskRow = rowKeys.digestKey(queueId, taskKey);
+        return taskRow;
     }
 
     public String getTaskKey() {

@@ -20,6 +20,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param loadResolution requests per second. Placement ignores a smaller load, and a smaller change of load.
  * @param maxFullMeshSize up to this many brokers, a gateway with workers has a link to every owner, and subscribes a prefix at
  *     each. A larger cluster opens links on demand. All brokers need the same value.
+ * @param filterBytes the filters of task keys and ordering keys, beyond which more enqueues read the store
  */
 public record BrokerOptions(
         int idBlockSize,
@@ -33,7 +34,8 @@ public record BrokerOptions(
         long maxPendingBytes,
         int maxLeases,
         int loadResolution,
-        int maxFullMeshSize) {
+        int maxFullMeshSize,
+        long filterBytes) {
     public static final int MAX_ID_BLOCK_SIZE = 1 << 20;
 
     public BrokerOptions {
@@ -56,7 +58,8 @@ public record BrokerOptions(
                 (long) (factor * (double) maxPendingBytes),
                 Math.max(1, (int) (factor * maxLeases)),
                 loadResolution,
-                maxFullMeshSize);
+                maxFullMeshSize,
+                (long) (factor * (double) filterBytes));
     }
 
     /** Returns how many idle partitions a shard keeps resident, which is so few that their rows fit into one page. */
@@ -84,6 +87,7 @@ public record BrokerOptions(
                 /* maxPendingBytes= */ Math.min(64 << 20, heapBytes / 32),
                 /* maxLeases= */ (int) (heapBytes / 8192),
                 /* loadResolution= */ 300,
-                /* maxFullMeshSize= */ 16);
+                /* maxFullMeshSize= */ 16,
+                /* filterBytes= */ Runtime.getRuntime().maxMemory() / 8);
     }
 }

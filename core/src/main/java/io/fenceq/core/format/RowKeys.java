@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * timer/{dueMillis}/{taskId}         TaskPointer of a DELAYED task that awaits a shard time
  * wallTimer/{runAt}/{taskId}         TaskPointer of a task that awaits a wall-clock time
  * successor/{key row}/{taskId}       TaskPointer of a task behind its key's current task
+ * pausedKey/{digest}                 empty; the ordering key is paused
+ * retiredCount/{stream}              the number of hashes of a stream of {@code RetiredKeyLog}
+ * retiredHashes/{stream}/{index}     hashes of the keys of completed and cancelled tasks
  * history/{digest}/{position}        HistoryRecord; see {@code KeyHistory}
  * key/{digest}                       KeyRecord; the digest is of the group ID and the ordering key
  * task/{digest}                      TaskRecord; the digest is of the queue ID and the task key
@@ -50,8 +53,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RowKeys {
-    /** Version 2 adds {@link RecordCopies}. Version 3 adds tables and fields that an earlier broker would ignore. */
-    public static final int FORMAT_VERSION = 3;
+    /**
+     * Version 2 adds {@link RecordCopies}. Version 3 adds tables and fields that an earlier broker would ignore. Version 4
+     * adds the rows of {@code KeyFilters}, which an earlier broker would not maintain.
+     */
+    public static final int FORMAT_VERSION = 4;
 
     /** The rows of every version from this one on are also valid rows of the current version. */
     public static final int MIN_FORMAT_VERSION = 1;
@@ -72,6 +78,9 @@ public final class RowKeys {
     public static final byte LABELS = 0x0d;
     public static final byte RATE_LIMIT_NAME = 0x30;
     public static final byte NAMESPACE = 0x31;
+    public static final byte PAUSED_KEY = 0x40;
+    public static final byte RETIRED_COUNT = 0x41;
+    public static final byte RETIRED_HASHES = 0x42;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;
 

@@ -28,6 +28,8 @@ final class RequestPipeline<O, R> {
     // Covers a GC pause or a slow fsync.
     private static final long PIPELINED_DEADLINE_EXTENSION_NANOS = 10 * MILLISECOND;
 
+    private static final long LATENCY_SAMPLE_INTERVAL_NANOS = 250 * MILLISECOND;
+
     private static final long NANOS_PER_BYTE = 10;
     // A large request is a sign of a saturated or cold store, which its resending would burden further.
     private static final long LARGE_REQUEST_BYTES = 32 << 10;
@@ -126,6 +128,7 @@ final class RequestPipeline<O, R> {
     private boolean isBacklogged;
     private boolean hasNewResults;
     private boolean hasRetry;
+    private boolean isLatencySampleDue = true;
     private long lastLatencyNanos;
     private long minLatencyNanos;
     private long intervalNanos;
@@ -167,6 +170,14 @@ final class RequestPipeline<O, R> {
         boolean result = hasNewResults;
         hasNewResults = false;
         return result;
+    }
+
+    /** Returns true at most once per {@link #LATENCY_SAMPLE_INTERVAL_NANOS}. */
+    boolean pollLatencySampleDue() {
+        if (!isLatencySampleDue) return false;
+        isLatencySampleDue = false;
+        context.timers.create(() -> isLatencySampleDue = true).scheduleWithin(LATENCY_SAMPLE_INTERVAL_NANOS);
+        return true;
     }
 
     boolean isIdle() {

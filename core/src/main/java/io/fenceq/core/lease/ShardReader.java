@@ -1,5 +1,7 @@
 package io.fenceq.core.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fenceq.core.environment.Preloadable;
@@ -29,6 +31,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         void onValue(byte @Nullable [] value);
     }
 
+    private final StorePipelines pipelines;
     private final Tenure tenure;
     private final RequestPipeline<ReadOperation, ReadResult> pipeline;
     private final @Nullable ShardReader archiveReader;
@@ -39,19 +42,30 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
 
     public ShardReader(StorePipelines pipelines, Tenure tenure) {
         this(
+                pipelines,
                 pipelines.getReadPipeline(tenure.getLocation().group()),
                 tenure,
                 new ShardReader(
-                        pipelines.getArchiveScanPipeline(tenure.getLocation().group()), tenure, null, null),
+                        pipelines,
+                        pipelines.getArchiveScanPipeline(tenure.getLocation().group()),
+                        tenure,
+                        null,
+                        null),
                 new ShardReader(
-                        pipelines.getLargeRowPipeline(tenure.getLocation().group()), tenure, null, null));
+                        pipelines,
+                        pipelines.getLargeRowPipeline(tenure.getLocation().group()),
+                        tenure,
+                        null,
+                        null));
     }
 
     private ShardReader(
+            StorePipelines pipelines,
             RequestPipeline<ReadOperation, ReadResult> pipeline,
             Tenure tenure,
             @Nullable ShardReader archiveReader,
             @Nullable ShardReader largeRowReader) {
+        this.pipelines = pipelines;
         this.tenure = tenure;
         this.pipeline = pipeline;
         this.archiveReader = archiveReader;
@@ -79,6 +93,15 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         return row;
     }
 
+    /**
+     * Call instead of reading a row that is known to be absent. A few such rows are read anyway, without a wait. Admission
+     * control tells a distant store from an overloaded one by the latency of reads, which do not queue behind writes.
+     */
+    public void skipRead(byte[] key) {
+        pipelines.reportSkippedRead(tenure, key);
+        if (pipeline.pollLatencySampleDue()) readRow(key, 0, value -> {});
+    }
+
     public void scanRows(byte[] fromKey, byte[] toKey, int maxRows, Consumer<ReadResult.Rows> callback) {
         scanRows(fromKey, toKey, maxRows, 0, callback);
     }
@@ -104,6 +127,11 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
         };
         read.expectedBytes = Math.min(MAX_BYTES_PER_SCAN, (long) MIN_ROW_BYTES * maxRows + valueBytes);
         enqueue(read);
+    }
+
+    /** Returns a reader for whose reads no enqueue waits. It closes with this one. */
+    public ShardReader getBackgroundReader() {
+        return requireNonNull(archiveReader);
     }
 
     public boolean isClosed() {

@@ -114,6 +114,10 @@ public final class StorePipelines {
         return store.isSpaceLow(group);
     }
 
+    void reportSkippedRead(Tenure tenure, byte[] key) {
+        store.onReadSkipped(tenure.getShard(), tenure.getTenureEpoch(), key);
+    }
+
     long getStoreWallMillis(int group) {
         return store.getWallMillis(group);
     }

@@ -241,6 +241,11 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
         requestCommit(0);
     }
 
+    /** Like {@link #afterCommit}, but it waits for a commit that other work or the renewal of the lease requests. */
+    public void afterUnrequestedCommit(Runnable callback) {
+        open.callbacks.add(callback::run);
+    }
+
     /** Returns the writer of one message that must await the next commit. {@link #sendAfterCommit} ends the message. */
     public FieldWriter beginOutput() {
         if (isFenced) return new FieldWriter();

@@ -136,7 +136,9 @@ public final class Owner {
 
     void handleCalls(List<ShardCall> calls) {
         for (int index = 0; index < calls.size(); index++) {
-            Preloader.preloadChunk(calls, index, this::preloadAttempt);
+            // The digests have a loop of their own, because they would keep the cache misses from overlapping.
+            Preloader.preloadChunk(calls, index, this::digestTaskKeys);
+            Preloader.preloadChunk(calls, index, this::preloadCall);
             handleCall(calls.get(index));
         }
         for (AssignedShard shard : calledShards) {
@@ -152,11 +154,21 @@ public final class Owner {
         shard.unrecordedRequestCount += requestCount;
     }
 
-    private int preloadAttempt(ShardCall call) {
-        if (call.receipt == null) return 0;
+    private int digestTaskKeys(ShardCall call) {
+        int sum = 0;
+        for (int index = 0; index < call.tasks.size(); index++)
+            sum += (int) call.tasks.get(index).getTaskRow(resources.rowKeys).low();
+        return sum;
+    }
+
+    private int preloadCall(ShardCall call) {
         AssignedShard assigned = shardsById.get(call.shard);
         Shard shard = assigned == null ? null : assigned.getShard();
-        return shard == null ? 0 : shard.preloadTask(call.receipt.taskRow());
+        if (shard == null) return 0;
+        int sum = call.receipt == null ? 0 : shard.preloadTask(call.receipt.taskRow());
+        for (int index = 0; index < call.tasks.size(); index++)
+            sum += shard.preloadTaskKey(call.tasks.get(index).getTaskRow(resources.rowKeys));
+        return sum;
     }
 
     private void handleCall(ShardCall call) {

@@ -21,6 +21,7 @@ import io.fenceq.core.shard.row.DataLossRow;
 import io.fenceq.core.shard.row.FormatRow;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.TaskStates;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
@@ -59,7 +60,7 @@ public final class Shard {
         format = new FormatRow(lease.lastSequence() > 0);
         tenure = new Tenure(context, resources.pipelines, location, lease, new TenureListener());
         reader = new ShardReader(resources.pipelines, tenure);
-        storage = new ShardStorage(context, resources.storage, tenure, reader);
+        storage = new ShardStorage(context, resources.storage, tenure, reader, this::countUnretiredTasks);
         dataLoss = new DataLossRow(storage);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
         operations = new OperationScheduler(storage, partitions, resources.getOperationMemory(location.group()));
@@ -82,6 +83,11 @@ public final class Shard {
     /** See {@link Preloadable#preloadMemory}. */
     public int preloadTask(RowDigest taskRow) {
         return storage.rows.findRow(RowKeys.TASK, taskRow) instanceof TaskRow task ? task.preloadWithKey() : 0;
+    }
+
+    /** Like {@link #preloadTask}, for the task key of an enqueue. */
+    public int preloadTaskKey(RowDigest taskRow) {
+        return storage.filters.preloadTask(taskRow);
     }
 
     public boolean isOpen() {
@@ -169,6 +175,10 @@ public final class Shard {
         return countTasks(state) > 0;
     }
 
+    private long countUnretiredTasks() {
+        return TaskStates.LISTABLE.stream().mapToLong(this::countTasks).sum();
+    }
+
     long countTasks(TaskState state) {
         return partitions.evicted.countTasks(state)
                 + getPartitions().stream()
@@ -203,6 +213,7 @@ public final class Shard {
         if (isClosed) return;
         isClosed = true;
         reader.close();
+        storage.filters.close();
         storage.rows.close();
         operations.close();
         lifecycle.deadlines.close();
@@ -249,6 +260,7 @@ public final class Shard {
         public void encodeChanges(Mutations.Builder mutations) {
             format.encodeChanges(mutations);
             storage.rows.encodeChanges(mutations);
+            storage.filters.encodeChanges(mutations);
             partitions.resident.encodeChanges(mutations);
             lifecycle.encodeChanges(mutations);
         }

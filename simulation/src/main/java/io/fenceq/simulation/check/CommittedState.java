@@ -41,12 +41,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the store has committed, decoded from the mutations of each commit. */
 public final class CommittedState {
+    private static final Set<Byte> UNDECODED_EXPIRING_TABLES =
+            Set.of(RowKeys.DEDUPLICATION, RowKeys.BUCKET, RowKeys.RETIRED_COUNT, RowKeys.RETIRED_HASHES);
+
     final List<CommittedShard> shards;
     final Map<String, QueueDescriptor> queuesByName = new TreeMap<>();
 
@@ -187,7 +191,7 @@ public final class CommittedState {
                                     .getUnknownFields()
                                     .getField(ChangeRecord.SNAPSHOT_ID_FIELD_NUMBER)
                                     .getVarintList());
-                } else if (key[0] != RowKeys.DEDUPLICATION && key[0] != RowKeys.BUCKET) {
+                } else if (!UNDECODED_EXPIRING_TABLES.contains(key[0])) {
                     checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a row of table %s expires", key[0]);
                     putRow(shard, key, value);
                 }
@@ -209,7 +213,8 @@ public final class CommittedState {
                     RowKeys.GROUP_NAME,
                     RowKeys.NAMESPACE,
                     RowKeys.TOMBSTONE,
-                    RowKeys.LABELS -> {}
+                    RowKeys.LABELS,
+                    RowKeys.PAUSED_KEY -> {}
             case RowKeys.RATE_LIMIT_NAME -> {
                 RateLimitRecord limit = parse(RateLimitRecord.parser(), value);
                 rateLimitsByName.put(limit.getName(), limit);

@@ -281,6 +281,11 @@ public final class SimulatedStore {
         }
 
         @Override
+        public void onReadSkipped(int shard, long tenureEpoch, byte[] key) {
+            getState().checkRowAbsent(shard, tenureEpoch, key);
+        }
+
+        @Override
         public boolean isSpaceLow(int group) {
             return isSpaceLow;
         }

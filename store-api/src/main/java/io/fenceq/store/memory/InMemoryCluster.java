@@ -113,6 +113,11 @@ public final class InMemoryCluster {
         }
 
         @Override
+        public void onReadSkipped(int shard, long tenureEpoch, byte[] key) {
+            state.checkRowAbsent(shard, tenureEpoch, key);
+        }
+
+        @Override
         public boolean isSpaceLow(int group) {
             return false;
         }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +45,16 @@ public final class InMemoryState {
                         ? shard.scanRows(scan)
                         : shard.getValues((ReadOperation.Get) operation);
         };
+    }
+
+    /** Checks a call of {@link Store#onReadSkipped}. A tenure that has been fenced can commit nothing, so it may be wrong. */
+    public void checkRowAbsent(int shard, long tenureEpoch, byte[] key) {
+        if (read(new ReadOperation.Get(shard, tenureEpoch, 0, List.of(key))) instanceof ReadResult.Values result
+                && result.values().get(0) != null) {
+            throw new AssertionError("tenureEpoch=" + tenureEpoch + " of shard=" + shard
+                    + " skipped the read of an existing row with key="
+                    + HexFormat.of().formatHex(key));
+        }
     }
 
     public LeaseRecord getLease(int shard) {

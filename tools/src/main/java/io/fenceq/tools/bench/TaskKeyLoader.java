@@ -3,11 +3,14 @@ package io.fenceq.tools.bench;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.fenceq.cli.backup.BlockingWriter;
+import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.HistoryRows;
+import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.TaskRecords;
 import io.fenceq.core.proto.HistoryRecord;
 import io.fenceq.core.proto.TaskRecord;
+import io.fenceq.core.shard.filter.RetiredKeyLog;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.TaskState;
@@ -44,6 +47,8 @@ public final class TaskKeyLoader {
     /** The shards take turns, so that the store's files mix them as they do under real load. */
     private static final int TASKS_PER_COMMIT = 4_000;
 
+    private static final int SEGMENT_HASH_COUNT = BrokerOptions.getDefaults().maxPageRows();
+
     private static final int ACCOUNT_COUNT = 5_000_000;
     private static final int WORKER_COUNT = 6_000;
     private static final int QUEUE_COUNT = 40_000;
@@ -56,6 +61,7 @@ public final class TaskKeyLoader {
     private final int shard;
     private final SplittableRandom random = new SplittableRandom();
     private final LeaseRecord lease;
+    private final RetiredKeyLog keyLog;
     private long lastSequence;
 
     private TaskKeyLoader(BlockingWriter writer, int shard) throws IOException, InterruptedException {
@@ -66,6 +72,7 @@ public final class TaskKeyLoader {
                 new WriteOperation.AcquireLease(shard, random.nextLong(1, Long.MAX_VALUE), epoch, OWNER_NAME, 0);
         lease = writer.writeOperation(acquisition, WriteResult.Acquired.class).lease();
         lastSequence = lease.lastSequence();
+        keyLog = new RetiredKeyLog(lease.tenureEpoch(), SEGMENT_HASH_COUNT);
         // A broker stores the format version only with a shard's first commit.
         if (lastSequence == 0) commitRows(RestoredRows.createEndMarker());
     }
@@ -110,7 +117,14 @@ public final class TaskKeyLoader {
         long expiresAtMillis = lease.shardTimeMillis() + RETENTION_MILLIS;
         for (long index = 0; index < rowCount; index++) {
             TaskRecord record = createRecord((lastSequence << 20) + index, expiresAtMillis);
-            rows.put(createDigestKey(RowKeys.TASK, random), TaskRecords.encodeRecord(record), expiresAtMillis);
+            byte[] taskRow = createDigestKey(RowKeys.TASK, random);
+            rows.put(taskRow, TaskRecords.encodeRecord(record), expiresAtMillis);
+            keyLog.addHash(
+                    RetiredKeyLog.computeHash(RowDigest.fromRowKey(taskRow, 0)),
+                    expiresAtMillis,
+                    lease.shardTimeMillis());
+            if (index % SEGMENT_HASH_COUNT == SEGMENT_HASH_COUNT - 1)
+                keyLog.encodeChanges(rows, lease.shardTimeMillis());
 
             int account = random.nextInt(ACCOUNT_COUNT / writer.getLayout().getShardCount());
             ByteString keyRow = ByteString.copyFrom(createDigestKey(RowKeys.KEY, new SplittableRandom(account)));
@@ -124,6 +138,7 @@ public final class TaskKeyLoader {
                     keyRow, record.getHistory(1).getTime(), record.getTaskId(), TaskState.COMPLETED_VALUE);
             rows.put(historyKey, entry.toByteArray(), expiresAtMillis);
         }
+        keyLog.encodeChanges(rows, lease.shardTimeMillis());
         commitRows(rows.build());
         return rowCount;
     }

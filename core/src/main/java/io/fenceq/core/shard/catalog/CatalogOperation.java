@@ -149,6 +149,7 @@ public final class CatalogOperation extends RequestOperation {
                 .setGroupId(catalog.getLastQueueId())
                 .setName(creation.getOrderingGroup())
                 .setPartitionCount(creation.hasPartitionCount() ? creation.getPartitionCount() : 1)
+                .setHasFilteredKeys(true)
                 .setTaskIdFloor(catalog.getMaxDeletedTaskId());
         var namespace = requireNonNullElse(namespaceRow.getValue(), NamespaceRecord.getDefaultInstance()).toBuilder();
         GroupPlacement.placeGroup(group, namespace, catalog, shard.context.layout.getShardCount());

@@ -142,6 +142,19 @@ public abstract class Operation implements ReadWaiter, Partitions.LazyQueueSourc
                 holdRow(scheduler.storage.rows.acquireRow(RowKeys.TASK, digest, expectedKibibytes, TaskRow::new)));
     }
 
+    /** Like {@link #requireTask(RowDigest)}, for a task key of {@code partition} that is probably new. */
+    public final TaskRow requireNewTask(QueuePartition partition, RowDigest digest) {
+        if (!partition.getDescriptor().getGroup().getHasFilteredKeys()) return requireTask(digest);
+        return requirePartitionsOf(
+                holdRow(scheduler.storage.rows.acquireFilteredRow(RowKeys.TASK, digest, TaskRow::new)));
+    }
+
+    /** Like {@link #requireKey(RowDigest)}, for an ordering key of {@code partition}'s group that is probably idle. */
+    public final KeyRow requireIdleKey(QueuePartition partition, RowDigest digest) {
+        if (!partition.getDescriptor().getGroup().getHasFilteredKeys()) return requireKey(digest);
+        return holdRow(scheduler.storage.rows.acquireFilteredRow(RowKeys.KEY, digest, KeyRow::new));
+    }
+
     /** The partitions of an unfinished or dead-lettered task are in memory unless they were evicted. */
     private TaskRow requirePartitionsOf(TaskRow task) {
         if (!scheduler.partitions.evicted.isEmpty() && task.exists() && !task.isRetired()) {

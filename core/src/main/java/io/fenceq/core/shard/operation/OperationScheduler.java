@@ -5,9 +5,9 @@ import static io.fenceq.core.common.Context.SECOND;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.storage.ShardStorage;
-import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Runs the operations of one shard, resumes those whose reads have ended, and times out those that wait too long. */
@@ -21,7 +21,7 @@ public final class OperationScheduler {
 
     // The operations that wait, oldest first.
     private final Set<Operation> waitingOperations = new LinkedHashSet<>();
-    private final ArrayDeque<TimedOperation> orderedOperations = new ArrayDeque<>();
+    private final OperationOrder order = new OperationOrder();
     private final Timers.Timer readWaitTimer;
 
     public OperationScheduler(ShardStorage storage, Partitions partitions, OperationMemory memory) {
@@ -41,29 +41,41 @@ public final class OperationScheduler {
         scheduleTimeout(operation);
     }
 
-    /** Operations that are started here are decided in arrival order, so they wait for each other's reads. */
+    /** Operations that are started here and share an order key are decided in arrival order. Others overtake them. */
     public void startInOrder(TimedOperation operation) {
-        operation.isOrdered = true;
-        orderedOperations.add(operation);
-        runOrderedOperations();
+        if (!order.hasPredecessor(operation) && !operation.isWaiting() && runOperation(operation)) return;
+        order.addOperation(operation);
+        waitingOperations.add(operation);
         scheduleTimeout(operation);
     }
 
     /** Aborts the operations that wait. */
     public void close() {
         readWaitTimer.cancel();
-        waitingOperations.addAll(orderedOperations);
         for (Operation operation : waitingOperations) {
             operation.end();
             operation.onAborted();
         }
         waitingOperations.clear();
-        orderedOperations.clear();
+        order.clear();
     }
 
     void resume(Operation operation) {
-        if (operation instanceof TimedOperation timed && timed.isOrdered) runOrderedOperations();
-        else if (runOperation(operation)) waitingOperations.remove(operation);
+        resumeUnlessBlocked(operation);
+        resumeSuccessors();
+    }
+
+    private void resumeUnlessBlocked(Operation operation) {
+        if (operation instanceof TimedOperation timed && timed.predecessorCount > 0) return;
+        if (!runOperation(operation)) return;
+        waitingOperations.remove(operation);
+        if (operation instanceof TimedOperation timed) order.removeOperation(timed);
+    }
+
+    private void resumeSuccessors() {
+        for (TimedOperation successor; (successor = order.pollUnblocked()) != null; ) {
+            if (!successor.isWaiting() && !successor.isEnded()) resumeUnlessBlocked(successor);
+        }
     }
 
     private boolean runOperation(Operation operation) {
@@ -79,31 +91,24 @@ public final class OperationScheduler {
         return true;
     }
 
-    private void runOrderedOperations() {
-        while (!orderedOperations.isEmpty() && !orderedOperations.element().isWaiting()) {
-            if (runOperation(orderedOperations.element())) orderedOperations.remove();
-        }
-    }
-
+    /** It expires the oldest first, so no request ends before its predecessors. */
     private void expireWaitingRequests() {
-        for (Iterator<Operation> operations = waitingOperations.iterator(); operations.hasNext(); ) {
-            if (!(operations.next() instanceof TimedOperation request)) continue;
-            if (!expireIfDue(request)) break;
-            operations.remove();
+        List<TimedOperation> dueRequests = new ArrayList<>();
+        for (Operation operation : waitingOperations) {
+            if (!(operation instanceof TimedOperation request)) continue;
+            if (storage.context.getNanos() < request.startNanos + MAX_READ_WAIT_NANOS) {
+                scheduleTimeout(request);
+                break;
+            }
+            dueRequests.add(request);
         }
-        while (!orderedOperations.isEmpty() && expireIfDue(orderedOperations.element())) orderedOperations.remove();
-        runOrderedOperations();
-    }
-
-    private boolean expireIfDue(TimedOperation operation) {
-        long deadlineNanos = operation.startNanos + MAX_READ_WAIT_NANOS;
-        if (storage.context.getNanos() < deadlineNanos) {
-            readWaitTimer.scheduleBy(deadlineNanos);
-            return false;
+        for (TimedOperation request : dueRequests) {
+            if (!waitingOperations.remove(request)) continue;
+            request.end();
+            request.onTimedOut();
+            order.removeOperation(request);
         }
-        operation.end();
-        operation.onTimedOut();
-        return true;
+        resumeSuccessors();
     }
 
     private void scheduleTimeout(TimedOperation operation) {

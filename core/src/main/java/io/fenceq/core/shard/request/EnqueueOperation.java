@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Enqueues tasks in list order, and those of one ordering key atomically. */
@@ -62,7 +63,7 @@ final class EnqueueOperation extends RequestOperation {
             this.newTask = newTask;
             long queueId = newTask.queueId;
             partition = requirePartition(queueId);
-            task = requireTask(rowKeys.digestKey(queueId, newTask.taskKey));
+            task = requireNewTask(partition, newTask.getTaskRow(rowKeys));
             contentDigest = rowKeys.digestContent(
                     newTask.orderingKey, newTask.body, newTask.payloadOffset, newTask.payloadLength);
             deduplication =
@@ -72,7 +73,7 @@ final class EnqueueOperation extends RequestOperation {
             purgedWindows = deduplication == null ? null : new PurgedWindows(EnqueueOperation.this, rowKeys, queueId);
             keyRow = newTask.orderingKey.length == 0
                     ? null
-                    : requireKey(rowKeys.digestKey(call.groupId, newTask.orderingKey)).digest;
+                    : requireIdleKey(partition, rowKeys.digestKey(call.groupId, newTask.orderingKey)).digest;
         }
     }
 
@@ -95,6 +96,17 @@ final class EnqueueOperation extends RequestOperation {
     public int preloadMemory() {
         NewTask newTask = items[0].newTask;
         return call.preloadMemory() + newTask.body.length + newTask.taskKey.length;
+    }
+
+    /** The tasks of a queue that have no ordering key keep their order too, as do those of one task key or deduplication ID. */
+    @Override
+    protected void forEachOrderKey(Consumer<Object> action) {
+        for (Item item : items) {
+            action.accept(item.keyRow != null ? item.keyRow : item.partition);
+            action.accept(item.task.digest);
+            if (item.deduplication != null) action.accept(item.deduplication);
+            if (item.alternateDeduplication != null) action.accept(item.alternateDeduplication);
+        }
     }
 
     private void requireRows() {

@@ -43,6 +43,7 @@ public final class KeyRow extends DigestRow {
     private @Nullable PagedIndex successors;
     private @Nullable List<ReadWaiter> successorWaiters;
     private boolean isStored;
+    private boolean isStoredAsPaused;
 
     /** Of a deeper key. It falls to 1 as a page is used up, because each stored successor lengthens every write. */
     private int storedSuccessorLimit = 1;
@@ -134,6 +135,7 @@ public final class KeyRow extends DigestRow {
                 .map(IndexEntry::fromPointer)
                 .toList();
         isStored = true;
+        isStoredAsPaused = isPaused;
         if (successorCount > MAX_SHALLOW_SUCCESSORS) {
             storedSuccessorLimit = Math.max(1, firstSuccessors.size());
         }
@@ -144,6 +146,11 @@ public final class KeyRow extends DigestRow {
         if (exists()) putRecord(mutations);
         else if (isStored) mutations.delete(encodeKey());
         isStored = exists();
+        if (isPaused == isStoredAsPaused) return;
+        isStoredAsPaused = isPaused;
+        byte[] pausedKey = digest.toKeyBytes(RowKeys.PAUSED_KEY);
+        if (isPaused) mutations.put(pausedKey, new byte[0], Mutations.NEVER_EXPIRES);
+        else mutations.delete(pausedKey);
     }
 
     @Override
@@ -165,6 +172,7 @@ public final class KeyRow extends DigestRow {
     @Override
     protected void onEvicted() {
         if (successors != null) successors.discard();
+        if (isStored) storage.filters.recordEviction(digest);
     }
 
     private void putRecord(Mutations.Builder mutations) {

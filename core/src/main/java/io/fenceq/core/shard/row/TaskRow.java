@@ -322,6 +322,8 @@ public final class TaskRow extends DigestRow {
                 isRetired() ? ArchivedKeys.toFinalExpiry(record.deadlineMillis) : Mutations.NEVER_EXPIRES;
         TaskRecords.writeRecord(record, encoder.beginValue());
         storedBytes = encoder.putValue(mutations, encodeKey(), expiresAtMillis);
+        if (isRetired()) storage.filters.recordRetiredTask(digest, expiresAtMillis);
+        else storage.filters.recordUnretiredTask(record.keyRow);
     }
 
     private void putEntry(Mutations.Builder mutations, byte[] key, IndexEntry entry) {
@@ -358,6 +360,11 @@ public final class TaskRow extends DigestRow {
             case WAITING, READY, LEASED, DELAYED -> isInIndexWindow;
             default -> false;
         };
+    }
+
+    @Override
+    protected void onEvicted() {
+        if (hasBody()) storage.filters.recordEviction(digest);
     }
 
     /** Returns whether only the task key and its outcome remain. */

@@ -20,6 +20,11 @@ public abstract class DigestRow extends Row {
     }
 
     @Override
+    protected final void onAbsent() {
+        storage.filters.recordAbsentRow(digest);
+    }
+
+    @Override
     public final ByteString getKey() {
         return digest.toRowKey(getTable());
     }

@@ -74,6 +74,9 @@ public abstract class Row implements ShardReader.ValueCallback {
 
     protected void onEvicted() {}
 
+    /** The read of this row has found none. */
+    protected void onAbsent() {}
+
     /** Call with every change. */
     public void markChanged() {
         storage.rows.markChanged(this);
@@ -91,6 +94,7 @@ public abstract class Row implements ShardReader.ValueCallback {
     @Override
     public final void onValue(byte @Nullable [] value) {
         if (value != null) decode(value);
+        else onAbsent();
         storage.rows.finishLoad(this);
     }
 

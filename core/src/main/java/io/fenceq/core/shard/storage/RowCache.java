@@ -71,6 +71,20 @@ public final class RowCache {
         return (R) row;
     }
 
+    /** Like {@link #acquireRow(byte, RowDigest, int, BiFunction)}, but it reads no row that the shard's filters exclude. */
+    @SuppressWarnings("unchecked") // A table determines the type of its rows.
+    public <R extends DigestRow> R acquireFilteredRow(
+            byte table, RowDigest digest, BiFunction<ShardStorage, RowDigest, R> factory) {
+        DigestRow row = getTable(table).find(digest);
+        if (row == null) {
+            if (!storage.filters.isAbsent(table, digest)) return acquireRow(table, digest, 0, factory);
+            row = factory.apply(storage, digest);
+            addLoadedRow(row);
+        }
+        pin(row);
+        return (R) row;
+    }
+
     /** Returns null if the row is not in memory. It neither reads nor pins the row. */
     public @Nullable Row findRow(byte table, RowDigest digest) {
         return getTable(table).find(digest);

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.storage;
 
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.format.RowEncoder;
+import io.fenceq.core.shard.filter.FilterBudget;
 
 /** What the {@link ShardStorage}s of one owner share. */
 public final class RowResources {
@@ -10,9 +11,11 @@ public final class RowResources {
     public final PagedIndex.Budget successorBudget;
     public final PagedIndex.Budget timerBudget;
     final CacheBudget cacheBudget;
+    final FilterBudget filterBudget;
 
     public RowResources(BrokerOptions options) {
         cacheBudget = new CacheBudget(options.cacheBytes());
+        filterBudget = new FilterBudget(options.filterBytes());
         readyBudget = new PagedIndex.Budget(options.maxIndexEntries() / 2);
         successorBudget = new PagedIndex.Budget(options.maxIndexEntries() / 4);
         timerBudget = new PagedIndex.Budget(options.maxIndexEntries() / 4);

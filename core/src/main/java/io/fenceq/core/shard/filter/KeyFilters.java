@@ -1,0 +1,85 @@
+package io.fenceq.core.shard.filter;
+
+import io.fenceq.core.common.Context;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.lease.ShardReader;
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.store.Mutations;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenure's filters of the rows of tasks and ordering keys. They start unloaded, load in the background once enqueues have
+ * needed reads, and describe the tenure's decided state. A tenure that has been fenced may get a wrong answer, but can commit
+ * nothing that depends on it.
+ *
+ * <p>They know only the rows of ordering groups with {@code GroupRecord.has_filtered_keys}.
+ */
+public final class KeyFilters {
+    /** What the filters ask of their shard. */
+    public interface ShardRows {
+        /** Returns whether the row is in memory, and is not waiting for its read. */
+        boolean isLoaded(byte table, RowDigest digest);
+
+        long countUnretiredTasks();
+    }
+
+    private final ShardReader reader;
+    private final boolean isEnabled;
+    private final RetiredKeyFilter retiredKeys;
+    private final UnloadedRowFilter unloadedRows;
+
+    public KeyFilters(Context context, Tenure tenure, ShardReader reader, FilterBudget budget, ShardRows rows) {
+        this.reader = reader;
+        isEnabled = context.options.filterBytes() > 0;
+        var loader = new FilterLoader(context, tenure, reader.getBackgroundReader(), budget);
+        retiredKeys = new RetiredKeyFilter(loader);
+        unloadedRows = new UnloadedRowFilter(loader, rows);
+    }
+
+    /** Returns true only if a read would find no row. The row is of {@link RowKeys#TASK} or {@link RowKeys#KEY}, and not in memory. */
+    public boolean isAbsent(byte table, RowDigest digest) {
+        if (!isEnabled) return false;
+        // Both are asked, because a probe also starts a filter's load.
+        boolean mayBeRetired = table == RowKeys.TASK && retiredKeys.mayContain(digest);
+        if (unloadedRows.mayContain(digest) || mayBeRetired) return false;
+        reader.skipRead(digest.toKeyBytes(table));
+        return true;
+    }
+
+    /** Reads the memory that {@link #isAbsent} needs for a task. */
+    public int preloadTask(RowDigest digest) {
+        return retiredKeys.preloadMemory(digest);
+    }
+
+    /** Call when the row of a completed or cancelled task is encoded. */
+    public void recordRetiredTask(RowDigest digest, long expiresAtMillis) {
+        retiredKeys.addTask(digest, expiresAtMillis);
+    }
+
+    /** Call when the row of any other task is encoded. */
+    public void recordUnretiredTask(@Nullable RowDigest orderingKey) {
+        if (orderingKey != null) unloadedRows.recordTaskChange(orderingKey);
+    }
+
+    /** Call when the stored row of an ordering key or of an unretired task leaves memory. */
+    public void recordEviction(RowDigest digest) {
+        unloadedRows.addRow(digest);
+    }
+
+    /** Call when a read has found no row. */
+    public void recordAbsentRow(RowDigest digest) {
+        unloadedRows.recordAbsentRow(digest);
+    }
+
+    /** Call after the rows of the same commit have been encoded. */
+    public void encodeChanges(Mutations.Builder mutations) {
+        retiredKeys.encodeChanges(mutations);
+    }
+
+    /** The shard's reader is closed. */
+    public void close() {
+        retiredKeys.close();
+        unloadedRows.close();
+    }
+}

@@ -1,0 +1,159 @@
+package io.fenceq.core.shard.filter;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.store.Mutations;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores a hash of each completed or cancelled task's key, because the rows of tasks cannot be scanned.
+ *
+ * <p>Invariant: the commit that writes the row of a retired task also writes its hash, and the hash has a row until that
+ * row expires.
+ *
+ * <p>A stream holds one tenure's hashes with similar expiries. Each commit appends one row to it. Once the short rows at
+ * its end amount to a segment, the first of them is replaced by all their hashes, and later commits overwrite the others.
+ * A stream also has a row with an upper bound on the number of its hashes.
+ */
+public final class RetiredKeyLog {
+    static final int HASH_BYTES = 5;
+
+    /** A stream takes new hashes for this fraction of their retention, and so keeps the first that much too long. */
+    private static final int STREAMS_PER_RETENTION = 8;
+
+    private static final long MIN_STREAM_MILLIS = 1_000;
+
+    private final long tenureEpoch;
+    private final int segmentHashCount;
+    private final int maxShortRowCount;
+    private final List<Stream> openStreams = new ArrayList<>();
+    private int streamCount;
+
+    /** Every writer of a shard has another {@code tenureEpoch}. */
+    public RetiredKeyLog(long tenureEpoch, int segmentHashCount) {
+        this.tenureEpoch = tenureEpoch;
+        this.segmentHashCount = segmentHashCount;
+        maxShortRowCount = 2 + segmentHashCount / 16;
+    }
+
+    public static long computeHash(RowDigest digest) {
+        return digest.high() >>> (Long.SIZE - Byte.SIZE * HASH_BYTES);
+    }
+
+    /** Returns the lowest key of {@code table} whose row has not expired at {@code shardTimeMillis}. */
+    static byte[] createStartKey(byte table, long shardTimeMillis) {
+        return RowKeys.forPair(table, shardTimeMillis + 1, 0);
+    }
+
+    static long parseExpiryMillis(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
+    }
+
+    static long parseHashCount(byte[] value) {
+        return Longs.fromByteArray(value);
+    }
+
+    static void addHashesOfRow(byte[] value, BloomFilter filter) {
+        checkState(value.length % HASH_BYTES == 0, "a row of key hashes has %s bytes", value.length);
+        ByteBuffer input = ByteBuffer.wrap(value);
+        for (int offset = 0; offset < value.length; offset += HASH_BYTES) {
+            filter.addHash(Integer.toUnsignedLong(input.getInt(offset)) << Byte.SIZE
+                    | Byte.toUnsignedLong(input.get(offset + Integer.BYTES)));
+        }
+    }
+
+    /** The times are shard times. The caller calls {@link #encodeChanges} for the same commit. */
+    public void addHash(long hash, long expiresAtMillis, long nowMillis) {
+        long retentionMillis = Math.max(0, expiresAtMillis - nowMillis);
+        for (int index = 0; index < openStreams.size(); index++) {
+            Stream stream = openStreams.get(index);
+            long excessMillis = stream.expiresAtMillis - expiresAtMillis;
+            if (excessMillis >= 0 && excessMillis <= Math.max(MIN_STREAM_MILLIS, retentionMillis)) {
+                stream.hashes.add(hash);
+                return;
+            }
+        }
+        long openMillis = Math.max(MIN_STREAM_MILLIS, retentionMillis / STREAMS_PER_RETENTION);
+        var stream = new Stream(LongMath.saturatedAdd(expiresAtMillis, openMillis), nowMillis + openMillis);
+        stream.hashes.add(hash);
+        openStreams.add(stream);
+    }
+
+    public void encodeChanges(Mutations.Builder mutations, long nowMillis) {
+        for (int index = openStreams.size() - 1; index >= 0; index--) {
+            Stream stream = openStreams.get(index);
+            if (stream.hashes.size() > stream.writtenHashCount) stream.encodeChanges(mutations);
+            if (nowMillis >= stream.closeMillis) openStreams.remove(index);
+        }
+    }
+
+    /** No row that has been written changes afterwards, so a scan cannot miss a hash that moves to an earlier row. */
+    void closeStreams() {
+        for (Stream stream : openStreams)
+            checkState(stream.hashes.size() == stream.writtenHashCount, "stream=%s is being written", stream.number);
+        openStreams.clear();
+    }
+
+    private final class Stream {
+        final long expiresAtMillis;
+        final long closeMillis;
+        final int number = streamCount++;
+        /** The hashes that are in no segment yet. The first {@link #writtenHashCount} are in short rows. */
+        final LongArrayList hashes = new LongArrayList();
+
+        int writtenHashCount;
+        int shortRowCount;
+        long segmentCount;
+        long hashCountOfSegments;
+
+        Stream(long expiresAtMillis, long closeMillis) {
+            this.expiresAtMillis = expiresAtMillis;
+            this.closeMillis = closeMillis;
+        }
+
+        void encodeChanges(Mutations.Builder mutations) {
+            if (hashes.size() >= segmentHashCount || shortRowCount == maxShortRowCount) {
+                putHashes(mutations, segmentCount++, 0);
+                hashCountOfSegments += hashes.size();
+                hashes.clear();
+                shortRowCount = 0;
+                putCount(mutations);
+            } else {
+                if (segmentCount + shortRowCount == 0) putCount(mutations);
+                putHashes(mutations, segmentCount + shortRowCount++, writtenHashCount);
+            }
+            writtenHashCount = hashes.size();
+        }
+
+        private void putHashes(Mutations.Builder mutations, long rowIndex, int firstHashIndex) {
+            ByteBuffer value = ByteBuffer.allocate(HASH_BYTES * (hashes.size() - firstHashIndex));
+            for (int index = firstHashIndex; index < hashes.size(); index++) {
+                long hash = hashes.getLong(index);
+                value.putInt((int) (hash >>> Byte.SIZE)).put((byte) hash);
+            }
+            mutations.put(createKey(RowKeys.RETIRED_HASHES, rowIndex), value.array(), expiresAtMillis);
+        }
+
+        private void putCount(Mutations.Builder mutations) {
+            byte[] value = Longs.toByteArray(hashCountOfSegments + segmentHashCount);
+            mutations.put(createKey(RowKeys.RETIRED_COUNT, 0), value, expiresAtMillis);
+        }
+
+        private byte[] createKey(byte table, long rowIndex) {
+            return ByteBuffer.allocate(1 + 3 * Long.BYTES + Integer.BYTES)
+                    .put(table)
+                    .putLong(expiresAtMillis)
+                    .putLong(tenureEpoch)
+                    .putInt(number)
+                    .putLong(rowIndex)
+                    .array();
+        }
+    }
+}

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An open file and a buffer for large sequential transfers, which bypass the page cache if the file system allows it. Filling
- * that cache takes ten times the CPU of the transfer itself, and evicts the pages of look-ups. See journal/archive-cost.md.
+ * that cache takes 3 to 10 times the CPU of the transfer itself, and evicts the pages of look-ups. See journal/archive-cost.md.
  */
 final class DirectFile implements Closeable {
     /** The offset and the length of each transfer must be multiples of this. */

@@ -13,7 +13,7 @@ final class MergePolicy {
     /** Bounds the disk space that a merge needs. A segment of a quarter of this size is never rewritten. */
     private static final long FULL_SEGMENT_BYTES = 1L << 30;
 
-    /** Under load, the writer's own segments are this large. Rewriting them costs half as much as writing them. */
+    /** Under load, the writer's own segments are this large. Rewriting them costs nearly as much as writing them. */
     private static final long LARGE_SEGMENT_BYTES = 4 << 20;
 
     /** Large segments are merged only above this count, which bounds the open files and the seeks of an export. */

@@ -68,6 +68,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Young rows](young-rows.md) | Cancelling short-lived rows in the store, compared with journal rows |
 | [The log's encoding and entry interval](log-encoding.md) | Differences between mutations instead of LZ4, and fewer entries under load |
 | [The store's CPU and bytes per task](store-cost.md) | Cache misses, compression of the log, and a design for the archive |
+| [The archive's CPU and bytes per task](archive-cost.md) | Leaves in columns, direct I/O, and fewer merges |
 | [A week of task keys](retention.md) | The rows of finished tasks |
 | [Transport and the store's request path](transport.md) | Connections between nodes |
 | [The store on PostgreSQL](postgres-store.md) | The same contract in SQL |

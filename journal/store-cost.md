@@ -79,7 +79,7 @@ So the likely cause is the machine's load. That needs a run on an idle machine.
 
 ## Design: the archive takes blocks
 
-This is not built, and its figures are estimates. Two archived rows per task now cost about 7 µs: 0.7 to apply, 4 in the writer, and 2 to 4 in merges, which also write each row up to three times.
+This is not built, and its figures are estimates; [another design](archive-cost.md) was chosen. Two archived rows per task now cost about 7 µs: 0.7 to apply, 4 in the writer, and 2 to 4 in merges, which also write each row up to three times.
 
 1. **A block is a mutation kind.** The owner collects a shard's finished tasks, sorts them by digest, and commits them as one block without the shard number. Until then a task's last row stays in the journal.
    `Mutations.forEach` expands a block into puts, so PostgreSQL, the stream and backups need no change.

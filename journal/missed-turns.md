@@ -21,3 +21,21 @@ and the first subscription that this limit held back always got the freed capaci
 
 **Tests.** `NoStarvedQueue` is an invariant of the simulation once its faults have ended. The random workloads are too small to keep a worker busy, so `StarvationScenarioTest` supplies that load:
 backlogs, retries, rate limits and evicted partitions, with streams and polls, at local and remote owners. Without the fix, the invariant fails in 15 of its 34 cases.
+
+## A rate limit that others also use
+
+**Found by** a second independent tester (a model). With 3 brokers, one slot and a handler of 400 ms, a queue limited to 1/s got no task in 20 s beside 48 payouts.
+
+**Causes.** An owner asks for a permit only with a credit, and kept its position in the bucket for only 200 ms after its retry delay. Two late owners were therefore always behind each other's reservation, with a full bucket.
+The test for that showed a second cause on one owner: a queue with a free worker took each permit of a shared limit in the milliseconds before the busy worker's credit came.
+
+| Option | Decision |
+|---|---|
+| Hold the credit until the permit is due | Rejected by reasoning: it idles the slot for up to `1 / rate`, and a poll would return nothing although other tasks are ready. |
+| A longer fixed reservation | Rejected by reasoning: at 1/s, every worker that leaves would stop the limit for that long. |
+| Keep a late waiter's position, and from its second late request on, reserve for twice its longest lateness | Chosen. The position also outlasts a grant that is returned unused. The lateness is measured again after each lease, so a slow worker cannot set the pace of the whole limit. |
+| A pool for each skipped partition | Rejected by reasoning: the bucket's row and traffic would grow with the queues. |
+| A second pool per owner and shared limit, for the skipped partitions | Chosen. The bucket's rule then covers them too. Holding their credit from the first miss on raised the other queue's leases from 38 to 42 in 50 s. |
+
+**Result** in `RateLimitStarvationScenarioTest`, at 1/s. A queue on three owners gets 34 leases in 62 s. Beside a queue with a free worker, it gets 5 of 50 permits and that queue gets 42.
+`NoStarvedQueue` now checks each partition too. Without the fix, it fails in 12 of the test's 15 cases, one of them only for a partition.

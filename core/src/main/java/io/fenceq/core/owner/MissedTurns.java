@@ -57,7 +57,7 @@ final class MissedTurns {
 
     void addTurn(Subscription subscription, QueuePartition partition) {
         waitingPartitions.add(partition);
-        if (delayedPartitions.add(partition)) return;
+        if (delayedPartitions.add(partition) && !partition.readyTasks.isSkippedBySharedLimit()) return;
         subscription.missedTurns.partitions.add(partition);
         subscriptionsByPartition.put(partition, subscription);
     }

@@ -12,9 +12,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The partition reserves the permit of its queue's own limit while it waits for that of a shared limit. Otherwise
  * the queues with one limit could take each shared permit before it has both. It never reserves a shared permit.
+ *
+ * <p>A queue with a free worker takes a shared pool's permits before a busy worker offers a credit. A partition that is
+ * skipped like this uses the limit's second pool until its next lease. That pool has its own position in the bucket.
  */
 public final class PartitionLimiter {
     private static final long STALL_NANOS = 250 * MILLISECOND;
+
+    /** Partitions with free workers also skip each other, but only briefly. */
+    private static final long MAX_SKIPPED_NANOS = 500 * MILLISECOND;
+
+    private static final long NOT_SKIPPED = Long.MAX_VALUE;
 
     /** Unique, and renewed with each lease. The partition with the lowest turn is served first. */
     long turn;
@@ -27,6 +35,7 @@ public final class PartitionLimiter {
     private final Timers.Timer reservationTimer;
     private int pendingCount;
     private long progressNanos;
+    private long skipNanos = NOT_SKIPPED;
     private boolean isClosed;
     private boolean hasRequestedPermit;
 
@@ -41,6 +50,7 @@ public final class PartitionLimiter {
     /** Returns false if a limit is known to be exhausted; {@code onAvailable} then runs when that may have changed. */
     public boolean isAvailable() {
         if (isStalled()) return false;
+        leavePoolIfSkipped();
         for (PermitPool pool : getRemainingPools()) {
             if (!pool.isAvailable()) {
                 pool.suspend(this);
@@ -61,11 +71,13 @@ public final class PartitionLimiter {
                     reservationTimer.scheduleBy(reservedGrants.get(0).getDeadlineNanos() - STALL_NANOS);
                 return null;
             }
-            reservedGrants.add(pool.takePermit());
+            reservedGrants.add(pool.takePermit(this));
         }
         var permit = new Permit(List.copyOf(reservedGrants));
         reservedGrants.clear();
         reservationTimer.cancel();
+        if (isSkipped()) exchangeSharedPool();
+        skipNanos = NOT_SKIPPED;
         turn = allPools.allocateTurn();
         hasRequestedPermit = false;
         cancelRetention();
@@ -83,6 +95,11 @@ public final class PartitionLimiter {
         return hasRequestedPermit;
     }
 
+    /** Returns whether other partitions keep taking the permits of the shared limit. */
+    public boolean isSkipped() {
+        return getLastPool().key.isForSkipped();
+    }
+
     private void cancelRetention() {
         allPools.retainedLimiters.removeLimiter(this);
     }
@@ -98,6 +115,25 @@ public final class PartitionLimiter {
 
     void wake() {
         if (!isClosed) onAvailable.run();
+    }
+
+    private void leavePoolIfSkipped() {
+        PermitPool pool = getLastPool();
+        if (pool.key.limit().getSharedName().isEmpty() || isSkipped()) return;
+        if (pool.isAvailable() || !pool.hasSkipped(this)) return;
+        long nowNanos = allPools.context.getNanos();
+        skipNanos = Math.min(skipNanos, nowNanos);
+        if (nowNanos - skipNanos >= MAX_SKIPPED_NANOS) exchangeSharedPool();
+    }
+
+    private void exchangeSharedPool() {
+        getLastPool().cancelSuspension(this);
+        pools.set(pools.size() - 1, allPools.exchangeSharedPool(getLastPool()));
+    }
+
+    /** Returns the pool of the shared limit, if there is one. */
+    private PermitPool getLastPool() {
+        return pools.get(pools.size() - 1);
     }
 
     private List<PermitPool> getRemainingPools() {

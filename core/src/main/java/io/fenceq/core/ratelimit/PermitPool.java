@@ -6,7 +6,6 @@ import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
-import io.fenceq.core.proto.LimitReference;
 import io.fenceq.core.proto.PermitRequest;
 import io.fenceq.core.proto.PermitResponse;
 import java.util.LinkedHashSet;
@@ -16,7 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The permits that one owner holds from one {@link TokenBucket}, for all its partitions under that limit. It requests
+ * The permits that one owner holds from one {@link TokenBucket}, for its partitions under that limit. It requests
  * permits only for tasks that have a worker's credit, and soon returns those that it does not use.
  */
 final class PermitPool {
@@ -33,7 +32,7 @@ final class PermitPool {
     /** With thousands of backlogged partitions, waking them all would cost more than the leases of one grant. */
     private static final int MAX_WAKE_UPS_PER_MILLISECOND = 64;
 
-    final LimitReference limit;
+    final PermitPools.Key key;
     final Timers.Timer removalTimer;
     int limiterCount;
 
@@ -51,6 +50,8 @@ final class PermitPool {
     private boolean isRequestInFlight;
     private Grant grant = new Grant(0);
     private long retryNanos;
+    private long waiterExpiryNanos;
+    private long maxServedTurn = -1;
     private long keepDeadlineNanos;
     private long demandCount;
     private int grantedCount;
@@ -59,10 +60,10 @@ final class PermitPool {
     private int outdatedCount;
     private boolean isHolder;
 
-    PermitPool(Context context, PermitSource source, LimitReference limit, int bucketShard, Runnable removePool) {
+    PermitPool(Context context, PermitSource source, PermitPools.Key key, int bucketShard, Runnable removePool) {
         this.context = context;
         this.source = source;
-        this.limit = limit;
+        this.key = key;
         this.bucketShard = bucketShard;
         holderId = context.createRandomId();
         timer = context.timers.create(this::advance);
@@ -80,7 +81,12 @@ final class PermitPool {
 
     /** Returns the time until which the bucket may reserve a grant for this pool's {@link #holderId}. */
     long getWaiterExpiryNanos() {
-        return retryNanos + TokenBucket.WAITER_GRACE_NANOS;
+        return waiterExpiryNanos;
+    }
+
+    /** Returns whether a permit has gone to a limiter whose turn is after that of {@code limiter}. */
+    boolean hasSkipped(PartitionLimiter limiter) {
+        return maxServedTurn > limiter.turn;
     }
 
     /** Wakes {@code limiter} once the pool is available. */
@@ -99,8 +105,9 @@ final class PermitPool {
     }
 
     /** Takes a permit, and returns the grant that it belongs to. */
-    Grant takePermit() {
+    Grant takePermit(PartitionLimiter limiter) {
         checkState(unusedCount > 0, "no permit is left");
+        maxServedTurn = Math.max(maxServedTurn, limiter.turn);
         unusedCount--;
         grant.pendingCount++;
         pendingGrants.add(grant);
@@ -138,7 +145,7 @@ final class PermitPool {
     private void sendRequest() {
         long requestedCount = demandCount == 0 ? 0 : Math.max(demandCount, 2L * (grantedCount - unusedCount));
         PermitRequest request = PermitRequest.newBuilder()
-                .setLimit(limit)
+                .setLimit(key.limit())
                 .setHolderId(holderId)
                 .setSequence(++sequence)
                 .setReturnedCount(unusedCount + outdatedCount)
@@ -161,6 +168,8 @@ final class PermitPool {
         isHolder = grantedCount > 0 || request.getPendingCount() > 0;
         long retryDelayNanos = response.map(PermitResponse::getRetryDelayNanos).orElse(FAILURE_RETRY_DELAY_NANOS);
         retryNanos = Math.max(retryNanos, nowNanos + retryDelayNanos);
+        waiterExpiryNanos =
+                nowNanos + response.map(PermitResponse::getReservationNanos).orElse(retryDelayNanos);
         // On a slow network, credits take as long to arrive as permits.
         long keepNanos = Math.max(MIN_KEEP_NANOS, 2 * (nowNanos - grant.requestNanos));
         keepDeadlineNanos = Math.min(nowNanos + keepNanos, grant.getDeadlineNanos());

@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The permit pools of one owner: one for each rate limit that its partitions use. See journal/rate-limits.md. */
 public final class PermitPools {
+    /** The {@link PartitionLimiter skipped} partitions of a shared limit have a second pool. */
+    record Key(LimitReference limit, boolean isForSkipped) {}
+
     final Context context;
     final RetainedLimiters retainedLimiters;
 
-    private final Map<LimitReference, PermitPool> poolsByLimit = new HashMap<>();
+    private final Map<Key, PermitPool> poolsByKey = new HashMap<>();
     private @Nullable PermitSource source;
     private long nextTurn;
 
@@ -43,11 +46,13 @@ public final class PermitPools {
         if (settings.getMaxDispatchPerSecond() > 0) {
             var limit = LimitReference.newBuilder().setQueueId(queue.getQueueId());
             limit.getRateBuilder().setVersion(queue.getVersion()).setPerSecond(settings.getMaxDispatchPerSecond());
-            pools.add(acquirePool(limit.build(), queue.getGroup().getFirstShard()));
+            pools.add(acquirePool(
+                    new Key(limit.build(), /* isForSkipped= */ false),
+                    queue.getGroup().getFirstShard()));
         }
         if (!settings.getRateLimit().isEmpty()) {
             var limit = LimitReference.newBuilder().setSharedName(settings.getRateLimit());
-            pools.add(acquirePool(limit.build(), Context.CATALOG_SHARD));
+            pools.add(acquirePool(new Key(limit.build(), /* isForSkipped= */ false), Context.CATALOG_SHARD));
         }
         return new PartitionLimiter(this, pools, onAvailable);
     }
@@ -63,14 +68,20 @@ public final class PermitPools {
     void releasePool(PermitPool pool) {
         if (--pool.limiterCount > 0) return;
         if (context.getNanos() < pool.getWaiterExpiryNanos()) pool.removalTimer.scheduleBy(pool.getWaiterExpiryNanos());
-        else poolsByLimit.remove(pool.limit);
+        else poolsByKey.remove(pool.key);
     }
 
-    private PermitPool acquirePool(LimitReference limit, int bucketShard) {
-        PermitPool pool = poolsByLimit.computeIfAbsent(
-                limit,
-                key -> new PermitPool(
-                        context, requireNonNull(source), key, bucketShard, () -> poolsByLimit.remove(key)));
+    /** Releases {@code pool}, which belongs to a shared limit, and returns the other pool of that limit. */
+    PermitPool exchangeSharedPool(PermitPool pool) {
+        releasePool(pool);
+        return acquirePool(new Key(pool.key.limit(), !pool.key.isForSkipped()), Context.CATALOG_SHARD);
+    }
+
+    private PermitPool acquirePool(Key key, int bucketShard) {
+        PermitPool pool = poolsByKey.computeIfAbsent(
+                key,
+                unused -> new PermitPool(
+                        context, requireNonNull(source), key, bucketShard, () -> poolsByKey.remove(key)));
         pool.removalTimer.cancel();
         pool.limiterCount++;
         return pool;

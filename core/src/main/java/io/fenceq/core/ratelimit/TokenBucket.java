@@ -3,10 +3,8 @@ package io.fenceq.core.ratelimit;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static io.fenceq.core.common.Context.SECOND;
 
-import com.google.common.collect.Iterables;
 import io.fenceq.core.proto.BucketRecord;
 import io.fenceq.core.proto.BucketRecord.Holder;
-import io.fenceq.core.proto.BucketRecord.Waiter;
 import io.fenceq.core.proto.PermitRequest;
 import io.fenceq.core.proto.PermitResponse;
 import io.fenceq.core.proto.VersionedRate;
@@ -36,11 +34,8 @@ public final class TokenBucket {
     private static final long MIN_RETRY_DELAY_NANOS = 5 * MILLISECOND;
     private static final long MAX_RETRY_DELAY_NANOS = SECOND;
 
-    /** How long after its retry delay a waiter keeps its position. It first needs a worker's credit. */
-    static final long WAITER_GRACE_NANOS = 200 * MILLISECOND;
-
     private final Map<Long, Holder> holdersById = new LinkedHashMap<>();
-    private final Map<Long, Waiter> waitersById = new LinkedHashMap<>();
+    private final WaiterQueue waiters = new WaiterQueue();
     private VersionedRate rate = VersionedRate.getDefaultInstance();
     private double tokenCount = Double.MAX_VALUE;
     private long refillNanos;
@@ -50,7 +45,7 @@ public final class TokenBucket {
         tokenCount = record.getTokenCount();
         refillNanos = record.getRefillNanos();
         record.getHoldersList().forEach(holder -> holdersById.put(holder.getId(), holder));
-        record.getWaitersList().forEach(waiter -> waitersById.put(waiter.getHolderId(), waiter));
+        waiters.decode(record.getWaitersList());
     }
 
     public BucketRecord encode() {
@@ -59,13 +54,13 @@ public final class TokenBucket {
                 .setTokenCount(tokenCount)
                 .setRefillNanos(refillNanos)
                 .addAllHolders(holdersById.values())
-                .addAllWaiters(waitersById.values())
+                .addAllWaiters(waiters.getWaiters())
                 .build();
     }
 
-    /** Returns the shard time from which the bucket is full and has no holder, unless another request arrives. */
+    /** Returns the shard time from which the bucket is full and has no holder or reservation, unless another request arrives. */
     public long getIdleNanos() {
-        return refillNanos + HOLD_NANOS + toRefillNanos(getCapacity());
+        return Math.max(refillNanos + HOLD_NANOS + toRefillNanos(getCapacity()), waiters.getLastExpiryNanos());
     }
 
     /** Applies a request that may be a delayed or repeated copy. The caller commits the bucket before it responds. */
@@ -87,6 +82,11 @@ public final class TokenBucket {
         holdersById.put(holderId, holder.build());
         int returnedCount = isRepeat ? 0 : Math.min(request.getReturnedCount(), previous.getReturnableCount());
         addTokens(returnedCount);
+        if (previous.getGrantedCount() > 0 && waiters.containsWaiter(holderId)) {
+            // A waiter returns its whole grant if its credit has gone to another queue meanwhile.
+            if (returnedCount >= previous.getGrantedCount()) reserveGrant(holderId, 0, response);
+            else waiters.removeWaiter(holderId);
+        }
         if (request.getRequestedCount() > 0) grantPermits(holderId, request.getRequestedCount(), response);
         int keptCount = Math.min(request.getPendingCount(), previous.getReturnableCount() - returnedCount);
         holder.setGrantedCount(response.getGrantedCount()).setReturnableCount(keptCount + response.getGrantedCount());
@@ -99,23 +99,21 @@ public final class TokenBucket {
     private void grantPermits(long holderId, int requestedCount, PermitResponse.Builder response) {
         double maxCount = Math.min(requestedCount, Math.ceil(getCapacity() / (2 * holdersById.size())));
         double batchCount = Math.max(1, Math.floor(rate.getPerSecond() * GRANT_PERIOD_SECONDS));
-        int waiterIndex = Iterables.indexOf(waitersById.keySet(), id -> id == holderId);
-        double availableCount = tokenCount - batchCount * (waiterIndex < 0 ? waitersById.size() : waiterIndex);
+        double availableCount = tokenCount - batchCount * waiters.countEarlierReservations(holderId, refillNanos);
+        waiters.endReservation(holderId, refillNanos);
         double missingCount = Math.min(batchCount, maxCount) - availableCount;
         if (missingCount <= 0) {
             response.setGrantedCount((int) Math.min(maxCount, availableCount));
             tokenCount -= response.getGrantedCount();
-            waitersById.remove(holderId);
             return;
         }
         long delayNanos = Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, toRefillNanos(missingCount)));
-        response.setRetryDelayNanos(delayNanos);
-        waitersById.put(
-                holderId,
-                Waiter.newBuilder()
-                        .setHolderId(holderId)
-                        .setExpiryNanos(refillNanos + delayNanos + WAITER_GRACE_NANOS)
-                        .build());
+        reserveGrant(holderId, delayNanos, response);
+    }
+
+    private void reserveGrant(long holderId, long retryDelayNanos, PermitResponse.Builder response) {
+        long expiryNanos = waiters.reserveGrant(holderId, refillNanos + retryDelayNanos);
+        response.setRetryDelayNanos(retryDelayNanos).setReservationNanos(expiryNanos - refillNanos);
     }
 
     private void refill(VersionedRate knownRate, long shardNanos) {
@@ -128,7 +126,7 @@ public final class TokenBucket {
                     refillUntil(holder.getExpiryNanos());
                     holdersById.remove(holder.getId());
                 });
-        waitersById.values().removeIf(waiter -> waiter.getExpiryNanos() <= shardNanos);
+        waiters.removeAbsentWaiters(shardNanos);
         if (knownRate.getVersion() > rate.getVersion()) {
             // A higher rate applies at once, without a wait for the first refill.
             tokenCount += Math.max(0, knownRate.getPerSecond() - getCapacity());

@@ -12,13 +12,15 @@ import io.fenceq.core.proto.RateLimitRecord;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.simulation.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * While a worker receives tasks, every queue that it subscribes to and that has ready tasks leases one within a bounded
- * time. A fault can keep a queue's owner from the worker, so this is checked only from {@link #start} on.
+ * time, and so does each of its partitions. A fault can keep a queue's owner from the worker, so this is checked only from {@link #start} on.
  */
 final class NoStarvedQueue implements Invariant {
     /** A queue starves once it has waited this long, and one worker has received this many tasks meanwhile. */
@@ -26,12 +28,18 @@ final class NoStarvedQueue implements Invariant {
 
     private static final int MAX_OTHER_HAND_OUTS = 50;
 
-    /** The period in which a queue has had ready tasks and no lease. It counts hand-outs by the client's name. */
+    /** A partition may wait for this many more with each other partition of its queue. */
+    private static final int HAND_OUTS_PER_PARTITION = 10;
+
+    /** The partition of a queue in {@code shard}, or the whole queue if that is null. */
+    private record Scope(long queueId, @Nullable CommittedShard shard) {}
+
+    /** The period in which a scope has had ready tasks and no lease. It counts hand-outs by the client's name. */
     private record Wait(long startNanos, Multiset<String> clientNames) {}
 
     private final CommittedState state;
     private final Scheduler scheduler;
-    private final Map<Long, Wait> waitsByQueueId = new HashMap<>();
+    private final Map<Scope, Wait> waitsByScope = new HashMap<>();
     private boolean isStarted;
 
     NoStarvedQueue(CommittedState state, Scheduler scheduler) {
@@ -46,7 +54,9 @@ final class NoStarvedQueue implements Invariant {
     @Override
     public void checkCommit(AppliedCommit commit) {
         for (AppliedCommit.TaskChange change : commit.changes()) {
-            if (change.hasNewAttempt()) waitsByQueueId.remove(change.after().getQueueId());
+            if (!change.hasNewAttempt()) continue;
+            waitsByScope.remove(new Scope(change.after().getQueueId(), null));
+            waitsByScope.remove(new Scope(change.after().getQueueId(), commit.shard()));
         }
     }
 
@@ -54,18 +64,22 @@ final class NoStarvedQueue implements Invariant {
     void checkTurns(String clientName, List<String> selectors, LeasedTask handOut) {
         if (!isStarted) return;
         for (QueueDescriptor queue : state.queuesByName.values()) {
-            if (!hasReadyTasks(queue)) {
-                waitsByQueueId.remove(queue.getQueueId());
-            } else if (Selectors.includesSelector(selectors, queue.getName())) {
-                Wait wait = waitsByQueueId.computeIfAbsent(
-                        queue.getQueueId(), queueId -> new Wait(scheduler.getTimeNanos(), HashMultiset.create()));
+            List<Scope> readyScopes = listReadyScopes(queue);
+            if (!Selectors.includesSelector(selectors, queue.getName())) continue;
+            for (Scope scope : readyScopes) {
+                Wait wait = waitsByScope.computeIfAbsent(
+                        scope, key -> new Wait(scheduler.getTimeNanos(), HashMultiset.create()));
                 wait.clientNames.add(clientName);
                 long waitNanos = scheduler.getTimeNanos() - wait.startNanos;
+                // A partition shares the turns and the permits of its queue with the other partitions.
+                long factor = scope.shard == null ? 1 : queue.getGroup().getPartitionCount();
                 checkInvariant(
-                        wait.clientNames.count(clientName) <= MAX_OTHER_HAND_OUTS
-                                || waitNanos <= MAX_WAIT_NANOS + computePermitIntervalNanos(queue),
-                        "queue=%s starves: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
+                        wait.clientNames.count(clientName)
+                                        <= MAX_OTHER_HAND_OUTS + (factor - 1) * HAND_OUTS_PER_PARTITION
+                                || waitNanos <= MAX_WAIT_NANOS + factor * computePermitIntervalNanos(queue),
+                        "queue=%s starves in shard=%s: it has had ready tasks and no lease for %s ms, in which %s received %s tasks, the last from queue=%s",
                         queue.getName(),
+                        scope.shard == null ? "any" : scope.shard.id,
                         waitNanos / MILLI,
                         clientName,
                         wait.clientNames.count(clientName),
@@ -74,13 +88,25 @@ final class NoStarvedQueue implements Invariant {
         }
     }
 
-    private boolean hasReadyTasks(QueueDescriptor queue) {
-        return state.shards.stream()
-                .map(shard -> shard.partitionsByQueueId.get(queue.getQueueId()))
-                .anyMatch(partition -> partition != null
-                        && !partition.queue().getSettings().getPaused()
-                        && partition.record().getTaskCountsCount() > TaskState.READY_VALUE
-                        && partition.record().getTaskCounts(TaskState.READY_VALUE) > 0);
+    /** Returns the scopes of {@code queue} that have ready tasks, and ends the waits of the others. */
+    private List<Scope> listReadyScopes(QueueDescriptor queue) {
+        List<Scope> scopes = new ArrayList<>();
+        for (CommittedShard shard : state.shards) {
+            var scope = new Scope(queue.getQueueId(), shard);
+            if (hasReadyTasks(shard.partitionsByQueueId.get(queue.getQueueId()))) scopes.add(scope);
+            else waitsByScope.remove(scope);
+        }
+        var queueScope = new Scope(queue.getQueueId(), null);
+        if (scopes.isEmpty()) waitsByScope.remove(queueScope);
+        else scopes.add(queueScope);
+        return scopes;
+    }
+
+    private static boolean hasReadyTasks(CommittedShard.@Nullable QueuePartition partition) {
+        return partition != null
+                && !partition.queue().getSettings().getPaused()
+                && partition.record().getTaskCountsCount() > TaskState.READY_VALUE
+                && partition.record().getTaskCounts(TaskState.READY_VALUE) > 0;
     }
 
     /** Returns how long the rate limits of {@code queue} may withhold its next lease. */

@@ -59,6 +59,10 @@ public final class ReadyTasks {
         return limiter != null && limiter.hasRequestedPermit();
     }
 
+    public boolean isSkippedBySharedLimit() {
+        return limiter != null && limiter.isSkipped();
+    }
+
     /** Returns whether the partition has a task that needs a permit, and may stay in memory until it has one. */
     public boolean tryRetainForPermit() {
         return limiter != null && countTasks() > 0 && limiter.tryRetainPartition(partition.getQueueId());

@@ -1,0 +1,166 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.MILLI;
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.fenceq.client.WorkerOptions;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A worker with one slot, which payouts keep busy, offers its credit long after a rate limit has a permit for it. */
+class RateLimitStarvationScenarioTest {
+    private static final String PAYOUTS = "bank.payouts";
+    private static final String REFUNDS = "bank.refunds";
+    /** Shares a limit with the refunds, and has a worker that is always free. */
+    private static final String WIRES = "wires";
+
+    private static final int TASK_COUNT = 120;
+
+    private final Multiset<String> handledQueues = HashMultiset.create();
+    private final Set<Integer> refundPartitions = new HashSet<>();
+    private Scenario scenario;
+    private long handlerNanos;
+    private boolean isPollingStopped;
+
+    @ParameterizedTest(name = "rate={0}, handlerMillis={1}, isStream={2}")
+    @CsvSource({"1, 400, true", "1, 400, false", "3, 400, true", "0.2, 1500, true", "1, 3000, false"})
+    void servesEveryPartitionOfEveryOwner(double rate, int handlerMillis, boolean isStream) {
+        scenario = new Scenario(3, 6);
+        createQueue(REFUNDS, 6, QueueSettings.newBuilder().setMaxDispatchPerSecond(rate), TASK_COUNT);
+        runBusyWorker(handlerMillis, isStream);
+
+        assertEquals(6, refundPartitions.size(), handledQueues::toString);
+    }
+
+    @ParameterizedTest(name = "rate={0}, isStream={1}")
+    @CsvSource({"1, true", "1, false", "3, true"})
+    void servesEveryQueueOfASharedLimit(double rate, boolean isStream) {
+        scenario = new Scenario(3, 6);
+        QueueSettings.Builder settings = createSharedLimit(rate);
+        for (int index = 0; index < 3; index++) createQueue(REFUNDS + index, 2, settings, TASK_COUNT / 2);
+        runBusyWorker(400, isStream);
+
+        for (int index = 0; index < 3; index++)
+            assertTrue(handledQueues.count(REFUNDS + index) >= 3, handledQueues::toString);
+    }
+
+    @ParameterizedTest(name = "brokerCount={0}, rate={1}, ownRate={2}, isStream={3}")
+    @CsvSource({"1, 1, 0, true", "1, 1, 0, false", "1, 10, 0, true", "1, 1, 1, true", "3, 1, 0, true", "3, 3, 0, false"
+    })
+    void getsPermitsBesideAQueueWithAFreeWorker(int brokerCount, double rate, double ownRate, boolean isStream) {
+        scenario = new Scenario(brokerCount, 3);
+        createQueuesOfOneLimit(rate, ownRate);
+        long startNanos = scenario.scheduler.getTimeNanos();
+        runBusyWorker(400, isStream);
+
+        double permitCount = rate * (scenario.scheduler.getTimeNanos() - startNanos) / SECOND;
+        assertTrue(handledQueues.count(REFUNDS) >= 5, handledQueues::toString);
+        assertTrue(handledQueues.count(WIRES) >= permitCount / 2, handledQueues + " of " + permitCount);
+    }
+
+    @Test
+    void workerThatHasLeftTakesNoShare() {
+        scenario = new Scenario(3, 3);
+        createQueuesOfOneLimit(1, 0);
+        runBusyWorker(400, /* isStream= */ false);
+        isPollingStopped = true;
+        scenario.scheduler.runFor(5 * SECOND);
+        handledQueues.clear();
+        scenario.scheduler.runFor(20 * SECOND);
+
+        assertTrue(handledQueues.count(WIRES) >= 19, handledQueues::toString);
+    }
+
+    private void createQueuesOfOneLimit(double rate, double ownRate) {
+        QueueSettings.Builder settings = createSharedLimit(rate);
+        createQueue(WIRES, 3, settings, (int) (100 * rate));
+        createQueue(REFUNDS, 1, settings.setMaxDispatchPerSecond(ownRate), TASK_COUNT / 2);
+        scenario.startWorker("free-worker", scenario.getOwner(), WIRES, WorkerOptions.getDefaults(), task -> {
+            handledQueues.add(WIRES);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** Returns once all payouts are handled. */
+    private void runBusyWorker(int handlerMillis, boolean isStream) {
+        handlerNanos = handlerMillis * MILLI;
+        createQueue(PAYOUTS, 1, QueueSettings.newBuilder(), TASK_COUNT);
+        scenario.cluster.getCheckers().startStarvationCheck();
+        if (isStream) startStream();
+        else pollRepeatedly();
+        assertTrue(
+                scenario.scheduler.runUntil(
+                        () -> handledQueues.count(PAYOUTS) == TASK_COUNT, 4 * TASK_COUNT * handlerNanos),
+                handledQueues::toString);
+    }
+
+    private void startStream() {
+        scenario.startWorker(
+                "busy-worker",
+                scenario.getOwner(),
+                "bank.*",
+                WorkerOptions.getDefaults().withConcurrency(1),
+                task -> {
+                    var result = new CompletableFuture<Void>();
+                    recordHandOut(task.queue(), task.partition());
+                    scenario.scheduler.schedule(handlerNanos, () -> result.complete(null));
+                    return result;
+                });
+    }
+
+    private void pollRepeatedly() {
+        if (isPollingStopped) return;
+        Request.Builder poll = Request.newBuilder();
+        poll.getLeaseTasksBuilder().addQueues("bank.*").setWaitMillis(2_000);
+        var unused = scenario.submit(scenario.getOwner(), poll).thenAccept(response -> {
+            List<LeasedTask> tasks = response.getLeaseTasks().getTasksList();
+            for (LeasedTask task : tasks) {
+                recordHandOut(task.getQueue(), task.getPartition());
+                var unusedCompletion = scenario.submit(scenario.getOwner(), Scenario.createCompletion(task));
+            }
+            scenario.scheduler.schedule(handlerNanos, this::pollRepeatedly);
+        });
+    }
+
+    private void recordHandOut(String queue, int partition) {
+        handledQueues.add(queue);
+        if (queue.equals(REFUNDS)) refundPartitions.add(partition);
+    }
+
+    private QueueSettings.Builder createSharedLimit(double rate) {
+        Request.Builder request = Request.newBuilder();
+        request.getSetRateLimitBuilder().setRateLimit("bank").setMaxDispatchPerSecond(rate);
+        callSuccessfully(request);
+        return QueueSettings.newBuilder().setRateLimit("bank");
+    }
+
+    private void createQueue(String queue, int partitionCount, QueueSettings.Builder settings, int taskCount) {
+        Request.Builder request = Request.newBuilder();
+        request.getCreateQueueBuilder()
+                .setQueue(queue)
+                .setOrderingGroup(queue)
+                .setPartitionCount(partitionCount)
+                .setSettings(settings);
+        callSuccessfully(request);
+        scenario.enqueueToQueue(queue, taskCount);
+    }
+
+    private void callSuccessfully(Request.Builder request) {
+        Response response = scenario.call(scenario.getOwner(), request);
+        assertFalse(response.hasProblem(), response::toString);
+    }
+}

@@ -30,6 +30,9 @@ final class LeaderPlacement {
     /** A node gets its groups back only after it has kept up for this long, which also spaces out failed attempts. */
     private static final int STABLE_TICKS_BEFORE_TRANSFER = 3_000 / Ticks.TICK_MILLIS;
 
+    /** After the loss of a zone, a transfer that only spreads the groups would stop the owners while they load their shards. */
+    private static final int STABLE_TICKS_WITHIN_LEADER_ZONE = 30_000 / Ticks.TICK_MILLIS;
+
     /** A group that has just started waits less, so that its leader is in place before the load arrives. */
     private static final int UPTIME_TICKS_PER_STABLE_TICK = 4;
 
@@ -84,10 +87,14 @@ final class LeaderPlacement {
                 .toList();
         stableTicksByCandidate.keySet().retainAll(candidates);
         candidates.forEach(name -> stableTicksByCandidate.merge(name, 1L, Long::sum));
-        long minStableTicks = Math.min(STABLE_TICKS_BEFORE_TRANSFER, tickCount / UPTIME_TICKS_PER_STABLE_TICK);
         if (candidates.isEmpty()) return;
         // The replicas of a zone return at about the same time, and a second transfer would stop the group again.
         String target = Collections.max(candidates, Comparator.comparingInt(poller::getLeaderPriority));
+        boolean isWithinLeaderZone = context.options().leaderZones().names().contains(context.options().zone())
+                && context.options().zone().equals(network.getZones().get(target));
+        long minStableTicks = Math.min(
+                isWithinLeaderZone ? STABLE_TICKS_WITHIN_LEADER_ZONE : STABLE_TICKS_BEFORE_TRANSFER,
+                tickCount / UPTIME_TICKS_PER_STABLE_TICK);
         if (stableTicksByCandidate.getOrDefault(target, 0L) < minStableTicks) return;
         stableTicksByCandidate.clear();
         node.transferLeadershipTo(NodeNames.toPeerId(target));

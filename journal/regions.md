@@ -37,3 +37,18 @@ A request that was never sent still fails after 5 s. A response needs no such bo
 | Tasks/s | Round trips | Healthy p50 | p50 during the cut | Longest wait: cut; return | Failed enqueues; violations |
 |---|---|---|---|---|---|
 | 3,000 | 30 and 80 ms | 65 ms | 124 ms | 2.3; 1.1 s | 0; 0 |
+| 3,000; b cut off instead | 30 and 80 ms | 69 ms | 121 ms | 0.4; 0.3 s | 0; 0 |
+| 5,000, with a follower | 30 and 80 ms | 95 ms | 378 ms | 5.5; 2.2 s | 0; 0 |
+| 10,000 | 30 and 80 ms | 626 ms | 832 ms | 24; 37 s | 0; 0 |
+| 1,000, with a follower | 150 and 250 ms | 326 ms | 435 ms | 12.4; 4.6 s | 0; 0 |
+| The same, with the change below | 150 and 250 ms | 308 ms | 409 ms | 7.4; 3.1 s | 0; 0 |
+
+From 5,000 tasks/s the six cores had no idle time, so the target at 10,000 is neither shown nor refuted. Two further runs at 10,000, with a follower and smaller heaps, were overloaded too.
+
+After a cut, the election often went to the wrong one of region b's two replicas. The transfer to the other came 3 s later, while the new owners were loading their shards, and stopped them again.
+A transfer within a leader zone now waits 30 s.
+
+A follower 30 ms away did not finish its first base in 100 s, because it read 1,024 nearly empty shards one round trip at a time, with the throttle's pauses between them.
+With up to 64 small shards per read it took 13 and 25 s, and 38 s from 150 ms away. Its last cut was then 1.2 to 2.9 s old, except for 6.4 s during the 12 s stall and up to 6.9 s in an overload.
+
+Between two real brokers on a link of 800 kbit/s, an enqueue of 1 MB took 18 s, and a poll received it as its first attempt.

@@ -90,7 +90,10 @@ final class LeaderPlacement {
         if (candidates.isEmpty()) return;
         // The replicas of a zone return at about the same time, and a second transfer would stop the group again.
         String target = Collections.max(candidates, Comparator.comparingInt(poller::getLeaderPriority));
-        boolean isWithinLeaderZone = context.options().leaderZones().names().contains(context.options().zone())
+        boolean isWithinLeaderZone = context.options()
+                        .leaderZones()
+                        .names()
+                        .contains(context.options().zone())
                 && context.options().zone().equals(network.getZones().get(target));
         long minStableTicks = Math.min(
                 isWithinLeaderZone ? STABLE_TICKS_WITHIN_LEADER_ZONE : STABLE_TICKS_BEFORE_TRANSFER,

@@ -115,7 +115,7 @@ public final class StorePipelines {
     }
 
     void reportSkippedRead(Tenure tenure, byte[] key) {
-        store.onReadSkipped(tenure.getShard(), tenure.getTenureEpoch(), key);
+        store.onReadSkipped(tenure.getLocation().slot(), tenure.getTenureEpoch(), key);
     }
 
     long getStoreWallMillis(int group) {

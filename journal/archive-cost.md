@@ -22,7 +22,7 @@ java -XX:+UseParallelGC -XX:+UseTransparentHugePages -XX:+AlwaysPreTouch -Xms2g 
     -Dtasks=13500000 -Dreport=4500000 -Dbudget=715000000 -cp TEST_CLASS_PATH io.fenceq.store.raft.state.StateMachineBenchmark EMPTY_DIRECTORY archive
 ```
 
-This drives one of three groups with only the archived rows. So "before" already has the full buffers that [cancelling short-lived rows](store-cost.md) brought, which halved its writes by itself.
+This drives one of three groups with only the archived rows. So "before" already has the full buffers that [cancelling short-lived rows](store-cost.md) brought, and a short run has fewer merges than a long one.
 CPU is thread time over the last 9 million tasks, times three replicas. Bytes are per replica. Each cell is the range of three runs, two at a time, on a machine with a load average of 50.
 
 | Build | Writer (µs) | Merges (µs) | Written (B) | Read from the disk (B) |

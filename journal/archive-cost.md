@@ -3,7 +3,7 @@
 ## Problem
 
 A task leaves two archived rows: its record and its history entry. In a cluster at 170,000 tasks/s, the writer took 4.4 to 5.1 µs per task and the merges 1.7 to 5.2, summed over three replicas.
-Over a long run each replica wrote 540 B. The goal was 2 µs and 150 B. **It is met up to 512 segments per group, about 170 million retained tasks per node. Beyond that it is not.**
+Over a long run each replica wrote 540 B. The goal was 2 µs and 150 B. **The bytes are met up to 512 segments per group, about 170 million retained tasks per node. The CPU is 2.0 to 2.3 µs up to about 40 million, and more beyond.**
 
 ## Options
 
@@ -36,6 +36,8 @@ CPU is thread time over the last 9 million tasks, times three replicas. Bytes ar
 | 3, with merges of 4 index runs | 1.6 to 1.7 | 0.5 to 0.6 | 135 | 46 |
 
 The index is merged once more each time it grows eightfold, which adds about 0.15 µs and 13 B. A week's index has five to six levels instead of the two here.
+Once the filters fill their memory, at about 45 million tasks per node by default, each is rebuilt smaller from time to time. In one run of 36 million tasks in this group,
+the merges' column then rose to between 0.8 and 1.0 µs, and the reads to between 95 and 125 B.
 
 ## The single changes
 

@@ -209,6 +209,10 @@ public final class LogSegment implements Closeable {
         return offsets[entryCount];
     }
 
+    synchronized int getMeanEntryBytes() {
+        return offsets[entryCount] / Math.max(1, entryCount);
+    }
+
     synchronized long getEndIndex() {
         return firstIndex + entryCount;
     }

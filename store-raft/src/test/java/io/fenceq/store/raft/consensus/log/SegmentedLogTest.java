@@ -13,6 +13,7 @@ import io.fenceq.store.raft.consensus.disk.CorruptDataException;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,12 +198,30 @@ final class SegmentedLogTest {
         assertTrue(error.getMessage().contains("format version 2"));
     }
 
+    @Test
+    void fillsNoFurtherFileWithZerosWhileEntriesAreLarge() throws IOException {
+        Thread writer = Thread.currentThread();
+        var filledFileCount = new AtomicInteger();
+        Disk disk = new Disk() {
+            @Override
+            public void syncFile(FileChannel file) throws IOException {
+                if (!Thread.currentThread().equals(writer)) filledFileCount.incrementAndGet();
+                super.syncFile(file);
+            }
+        };
+        try (SegmentedLog log = openLog(disk)) {
+            for (int index = 1; index <= 10; index++) assertTrue(log.appendEntry(createEntry(index, 1, 100_000)));
+        }
+        assertTrue(filledFileCount.get() <= 1, "filledFileCount=" + filledFileCount);
+    }
+
     private SegmentedLog openLog() throws IOException {
+        return openLog(new Disk());
+    }
+
+    private SegmentedLog openLog(Disk disk) throws IOException {
         SegmentedLog log = new SegmentedLog(
-                directory,
-                new Tuning(new Disk(), SEGMENT_BYTES, Long.MAX_VALUE, false),
-                lastEntry -> {},
-                fatalErrors::add);
+                directory, new Tuning(disk, SEGMENT_BYTES, Long.MAX_VALUE, false), lastEntry -> {}, fatalErrors::add);
         log.finishRecovery();
         return log;
     }

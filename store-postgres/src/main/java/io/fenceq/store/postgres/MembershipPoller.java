@@ -67,7 +67,8 @@ final class MembershipPoller {
     private final BlockingQueue<Heartbeat> latestHeartbeat = new ArrayBlockingQueue<>(1);
     private volatile Consumer<MembershipView> listener = view -> {};
     private volatile boolean isClosed;
-    private volatile boolean hasStandbyQuorum = true;
+    private volatile Standbys.State standbys =
+ new Standbys.State(/* hasQuorum= */ true, /* hasOnlyAsynchronousStandbys= */ false);
     private volatile @Nullable ClockSample serverClock;
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());
@@ -96,7 +97,7 @@ final class MembershipPoller {
 
     /** Returns the last result of {@link Standbys#hasQuorum}. */
     boolean hasStandbyQuorum() {
-        return hasStandbyQuorum;
+        return standbys.hasQuorum();
     }
 
     /** No callback runs afterwards. */
@@ -139,10 +140,13 @@ final class MembershipPoller {
     }
 
     private void refreshStandbys(Session session) throws SQLException {
-        boolean hadQuorum = hasStandbyQuorum;
-        hasStandbyQuorum = Standbys.recordState(session);
-        if (hadQuorum && !hasStandbyQuorum) LOG.warn("Commits wait for a synchronous standby that is not connected");
-        if (!hadQuorum && hasStandbyQuorum) LOG.info("Commits no longer wait for a missing standby");
+        Standbys.State previous = standbys;
+        standbys = Standbys.recordState(session);
+        if (previous.hasQuorum() && !standbys.hasQuorum())
+            LOG.warn("Commits wait for a synchronous standby that is not connected");
+        if (!previous.hasQuorum() && standbys.hasQuorum()) LOG.info("Commits no longer wait for a missing standby");
+        if (!previous.hasOnlyAsynchronousStandbys() && standbys.hasOnlyAsynchronousStandbys())
+            LOG.warn("The server has only asynchronous standbys, whose promotion can lose confirmed writes");
     }
 
     private void refreshServerClock(Session session) throws SQLException {

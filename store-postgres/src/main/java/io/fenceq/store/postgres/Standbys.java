@@ -39,11 +39,17 @@ final class Standbys {
               WHERE (t.standby_count, t.synchronous_standby_count)
                 IS DISTINCT FROM (s.standby_count, s.synchronous_standby_count)
             )
-            SELECT has_quorum FROM state""".formatted(READ_STATE);
+            SELECT has_quorum, standby_count > 0 AND commits_without_standby FROM state""".formatted(READ_STATE);
+
+    /** {@code hasQuorum} is the result of {@link Standbys#hasQuorum}. */
+    record State(boolean hasQuorum, boolean hasOnlyAsynchronousStandbys) {}
 
     private Standbys() {}
 
-    /** Throws if the role cannot see the state of a standby, or if commits wait for no standby and {@code url} does not accept that. */
+    /**
+     * Refuses a role that cannot see the state of a standby, and commits that wait for no standby unless {@code url} accepts
+     * those. While the latter depends on a receiver that is not connected, throws an exception that is no refusal.
+     */
     static void checkConfiguration(Connection connection, DatabaseUrl url) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet state = statement.executeQuery(READ_STATE)) {
@@ -54,9 +60,10 @@ final class Standbys {
                                 + statement.enquoteIdentifier(
                                         connection.getMetaData().getUserName(), false));
             }
-            if (state.getInt("standby_count") > 0
-                    && state.getBoolean("commits_without_standby")
-                    && !url.acceptsAsynchronousStandbys()) {
+            if (state.getInt("standby_count") == 0 || url.acceptsAsynchronousStandbys()) return;
+            if (!state.getBoolean("has_quorum"))
+                throw new SQLException("commits wait for a receiver of synchronous_standby_names that is not connected");
+            if (state.getBoolean("commits_without_standby")) {
                 throw Schema.createRefusal(
                         "the server has only asynchronous standbys, whose promotion loses confirmed writes; name a standby in synchronous_standby_names, or accept that risk with the URL parameter "
                                 + DatabaseUrl.ACCEPT_ASYNCHRONOUS_STANDBYS + "=true");
@@ -69,8 +76,8 @@ final class Standbys {
         return session.queryRow(READ_STATE, row -> row.getBoolean("has_quorum"));
     }
 
-    /** Stores the numbers of standbys in {@code fenceq.timeline}, which each of them replicates. Returns {@link #hasQuorum}. */
-    static boolean recordState(Session session) throws SQLException {
-        return session.queryRow(RECORD_STATE, row -> row.getBoolean("has_quorum"));
+    /** Stores the numbers of standbys in {@code fenceq.timeline}, which each of them replicates. */
+    static State recordState(Session session) throws SQLException {
+        return session.queryRow(RECORD_STATE, row -> new State(row.getBoolean(1), row.getBoolean(2)));
     }
 }

@@ -6,13 +6,16 @@ import static io.fenceq.store.postgres.PostgresStoreTest.writeOnce;
 import static io.fenceq.store.postgres.StoreClients.assertTakesOverAndCommits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.testing.BlockingStore;
+import io.fenceq.store.testing.KnownIssue;
 import io.fenceq.store.testing.RequiresPostgres;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -21,6 +24,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -413,15 +420,7 @@ class DataLossDetectorTest {
 
     @Test
     void countsNoArchiverAsSynchronousStandby() throws Exception {
-        Process archiver = new ProcessBuilder(
-                        Path.of(System.getenv(LocalPostgres.BIN_VARIABLE), "pg_receivewal")
-                                .toString(),
-                        "--synchronous",
-                        "--no-loop",
-                        "--directory=" + Files.createDirectory(stateDirectory.resolve("wal")),
-                        "--dbname=host=127.0.0.1 user=postgres application_name=archiver port=" + primary.getPort())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process archiver = startArchiver();
         try {
             for (String names : List.of("archiver", "ANY 1 (archiver, \"first\")")) {
                 primary.changeSetting("synchronous_standby_names", names);
@@ -436,6 +435,39 @@ class DataLossDetectorTest {
         } finally {
             archiver.destroyForcibly().waitFor();
         }
+    }
+
+    @Test
+    void refusesAsynchronousStandbyAlthoughAwaitedArchiverConnectsLater() throws Exception {
+        store.close();
+        primary.changeSetting("synchronous_standby_names", "archiver");
+        CompletableFuture<Store> connection = clients.startConnecting(getUrl(), null);
+        assertThrows(TimeoutException.class, () -> connection.get(2, TimeUnit.SECONDS).close());
+
+        Process archiver = startArchiver();
+        try {
+            var failure = assertThrows(ExecutionException.class, connection::get);
+            assertTrue(failure.getMessage().contains("only asynchronous standbys"), failure.getMessage());
+        } finally {
+            archiver.destroyForcibly().waitFor();
+        }
+    }
+
+    /** The promoted server equals that of {@link #acceptsOnlySynchronousStandbyWithoutAnyWitness}. */
+    @Test
+    void refusesRunningStandbyThatWasCutOffAndNoLongerAwaitedWithoutAnyWitness() throws Exception {
+        setSynchronousStandby("first");
+        store.write(WriteOperation.createLeaseProbe(0));
+        standby.changeSetting("primary_conninfo", "");
+        standby.waitUntilTrue("SELECT count(*) = 0 FROM pg_stat_wal_receiver");
+        primary.changeSetting("synchronous_standby_names", "");
+        assertEquals(new WriteResult.Committed(2), store.write(createCommit(2, "lost")));
+        store.close();
+        primary.kill();
+        standby.promote();
+
+        KnownIssue.expectFailure("the database was accepted", () -> assertRefused(getUrl(), "lost confirmed writes"));
+        clients.assertRefused(getUrl(), stateDirectory, "lacks commits that a broker has seen");
     }
 
     @Test
@@ -466,6 +498,18 @@ class DataLossDetectorTest {
         executeSql(standby, "ALTER ROLE delayed LOGIN");
 
         standby.waitUntilTrue("SELECT loss_reason LIKE 'it lacks commits%' FROM fenceq.timeline");
+    }
+
+    private Process startArchiver() throws IOException {
+        return new ProcessBuilder(
+                        Path.of(System.getenv(LocalPostgres.BIN_VARIABLE), "pg_receivewal")
+                                .toString(),
+                        "--synchronous",
+                        "--no-loop",
+                        "--directory=" + Files.createDirectory(stateDirectory.resolve("wal")),
+                        "--dbname=host=127.0.0.1 user=postgres application_name=archiver port=" + primary.getPort())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     private void restartPrimaryInStandbyMode() throws Exception {

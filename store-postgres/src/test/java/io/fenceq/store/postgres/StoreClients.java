@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.Mutations;
+import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import io.fenceq.store.WriteTimeouts;
@@ -13,6 +14,7 @@ import io.fenceq.store.testing.BlockingStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,11 +41,12 @@ final class StoreClients implements AutoCloseable {
         return epoch + 1;
     }
 
+    CompletableFuture<Store> startConnecting(String url, @Nullable Path stateDirectory) {
+        return PostgresStore.connect(storeThread, DatabaseUrl.parse(url), 1, WriteTimeouts.NONE, stateDirectory);
+    }
+
     BlockingStore connectClient(String url, @Nullable Path stateDirectory) throws Exception {
-        stores.add(new BlockingStore(
-                PostgresStore.connect(storeThread, DatabaseUrl.parse(url), 1, WriteTimeouts.NONE, stateDirectory)
-                        .get(),
-                storeThread));
+        stores.add(new BlockingStore(startConnecting(url, stateDirectory).get(), storeThread));
         return stores.get(stores.size() - 1);
     }
 

@@ -304,6 +304,16 @@ class RestoredScheduleTest {
     }
 
     @Test
+    void givesEachQueueItsRestoredSettingDespiteTheFileOfAnotherBackup() {
+        setPaused("fees", false);
+        setPaused("payouts", true);
+        backUpAndRestore();
+
+        assertTrue(endReplay("queue: 'payouts' paused: false backup_queue_id: 1 backup_version: 1"));
+        assertFalse(endReplay("queue: 'fees' paused: true"));
+    }
+
+    @Test
     void resumesAQueueThatAnEarlierReleaseRestoredOnlyAtTheVersionOfTheBackup() {
         broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] != RowKeys.QUEUE_NAME
                 ? value

@@ -225,7 +225,8 @@ public final class CatalogOperation extends RequestOperation {
             replyWithQueue(queue);
             return;
         }
-        boolean wasPaused = ending.hasPaused() ? ending.getPaused() : queue.getWasPausedInBackup();
+        // The request can come from the file of another backup.
+        boolean wasPaused = queue.hasWasPausedInBackup() ? queue.getWasPausedInBackup() : ending.getPaused();
         var update = UpdateQueueRequest.newBuilder().setQueue(queue.getName());
         update.getSettingsBuilder().setPaused(wasPaused && queue.getSettings().getPaused());
         updateQueue(update.build());

@@ -779,6 +779,19 @@ test("keeps an operator's pause, and cancels no task whose attempt completes", a
   assert.equal((await callApi("GET", "queues/finishing/keys/debtor-3")).paused, true);
 });
 
+test("keeps a pause that another operator sets during a cancellation", async () => {
+  const receipt = await createLeasedTask("frozen", "debtor-5");
+  await usePage(cluster.adminToken, async (page) => {
+    await openCancellation(page, "frozen-1", "");
+    await submitCancellation(page);
+    await readNotice(page, "Its key is paused");
+    await callApi("PATCH", "queues/frozen/keys/debtor-5", { paused: true });
+    await failTask(receipt);
+    await readNotice(page, "frozen-1 is cancelled");
+  });
+  assert.equal((await callApi("GET", "queues/frozen/keys/debtor-5")).paused, true);
+});
+
 test("cancels a leased task at once on request, or if it has no ordering key", async () => {
   await createLeasedTask("hanging", "debtor-4");
   await createLeasedTask("keyless");
@@ -820,6 +833,15 @@ test("fits a key of 200 characters into a phone's tables", async () => {
       const elements = page.locator("td:has(bdi), td:has(.badge), td > a");
       assert.ok(Math.max(...(await elements.evaluateAll(getRightEdges))) <= 360, name);
     }
+  });
+});
+
+test("fits a long queue name into a phone's dialog", async () => {
+  await createLeasedTask("w".repeat(250), "debtor-6");
+  await usePage(cluster.adminToken, async (page) => {
+    await openCancellation(page, `${"w".repeat(250)}-1`, "");
+    await page.setViewportSize({ width: 360, height: 740 });
+    assert.equal(await page.getByRole("dialog").evaluate((dialog) => dialog.scrollWidth - dialog.clientWidth), 0);
   });
 });
 

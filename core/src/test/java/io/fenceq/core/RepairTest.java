@@ -16,8 +16,10 @@ import io.fenceq.protocol.v1.TaskStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
@@ -57,6 +59,22 @@ class RepairTest {
         assertFalse(isRecentlyCancelled("b"));
         broker.advanceMillis(20_000);
         assertFalse(isRecentlyCancelled("a"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, , true", "true, false, false", "false, true, false", "true, true, true"})
+    void temporaryResumeEndsOnlyATemporaryPause(
+            boolean isFirstTemporary, @Nullable Boolean isSecondTemporary, boolean isResumed) {
+        broker.createQueue("q", "");
+        broker.enqueueTasks("q", "a", "a-1");
+        String update = "update_ordering_key {queue: 'q' ordering_key: 'a' paused: %s temporary: %s}";
+        broker.call(update.formatted(true, isFirstTemporary));
+        if (isSecondTemporary != null) broker.call(update.formatted(true, isSecondTemporary));
+        broker.restart();
+        assertEquals(List.of(), broker.leaseTasks());
+
+        broker.call(update.formatted(false, true));
+        assertEquals(isResumed ? List.of("a-1") : List.of(), broker.drainTasks());
     }
 
     private boolean isRecentlyCancelled(String orderingKey) {

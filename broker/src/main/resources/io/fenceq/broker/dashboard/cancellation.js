@@ -32,7 +32,7 @@ export async function cancelBetweenAttempts(task, sendCancellation) {
     hasPausedKey = key?.paused === false;
     if (hasPausedKey) {
       sessionStorage.setItem(PAUSE_ITEM, "");
-      await sendChange("PATCH", keySegments, { paused: true });
+      await sendChange("PATCH", keySegments, { paused: true, temporary: true });
     }
     showNotice(
       `Task ${task.taskKey} will be cancelled when its attempt ends.${key ? " Its key is paused until then." : ""}`,
@@ -41,7 +41,7 @@ export async function cancelBetweenAttempts(task, sendCancellation) {
   };
   const resumeKey = async () => {
     try {
-      await sendChange("PATCH", keySegments, { paused: false });
+      await sendChange("PATCH", keySegments, { paused: false, temporary: true });
     } catch (failure) {
       throw new Error(`ordering key ${task.orderingKey} may still be paused; resume it. ${formatFailure(failure)}`);
     } finally {

@@ -93,8 +93,9 @@ final class ResumeCommand implements Callable<Integer> {
         System.out.println(
                 "Resumed " + (results.size() - pausedCount) + " of the backup's " + summary.queueCount() + " queues.");
         if (pausedCount > 0)
-            System.out.println(pausedCount
-                    + " queues were changed after the restore or paused in the restored backup, and stay paused until `fenceq queue resume`.");
+            System.out.println(
+                    pausedCount
+                            + " queues were changed after the restore or paused in the restored backup, and stay paused until `fenceq queue resume`.");
     }
 
     private static EndReplayRequest createRequest(QueueCopy queue) {

@@ -68,7 +68,7 @@ final class MembershipPoller {
     private volatile Consumer<MembershipView> listener = view -> {};
     private volatile boolean isClosed;
     private volatile Standbys.State standbys =
- new Standbys.State(/* hasQuorum= */ true, /* hasOnlyAsynchronousStandbys= */ false);
+            new Standbys.State(/* hasQuorum= */ true, /* hasOnlyAsynchronousStandbys= */ false);
     private volatile @Nullable ClockSample serverClock;
     // The session's thread only.
     private MembershipView view = new MembershipView(0, List.of());

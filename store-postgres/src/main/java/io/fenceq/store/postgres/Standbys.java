@@ -62,7 +62,8 @@ final class Standbys {
             }
             if (state.getInt("standby_count") == 0 || url.acceptsAsynchronousStandbys()) return;
             if (!state.getBoolean("has_quorum"))
-                throw new SQLException("commits wait for a receiver of synchronous_standby_names that is not connected");
+                throw new SQLException(
+                        "commits wait for a receiver of synchronous_standby_names that is not connected");
             if (state.getBoolean("commits_without_standby")) {
                 throw Schema.createRefusal(
                         "the server has only asynchronous standbys, whose promotion loses confirmed writes; name a standby in synchronous_standby_names, or accept that risk with the URL parameter "

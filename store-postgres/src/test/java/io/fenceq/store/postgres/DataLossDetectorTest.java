@@ -442,7 +442,9 @@ class DataLossDetectorTest {
         store.close();
         primary.changeSetting("synchronous_standby_names", "archiver");
         CompletableFuture<Store> connection = clients.startConnecting(getUrl(), null);
-        assertThrows(TimeoutException.class, () -> connection.get(2, TimeUnit.SECONDS).close());
+        assertThrows(
+                TimeoutException.class,
+                () -> connection.get(2, TimeUnit.SECONDS).close());
 
         Process archiver = startArchiver();
         try {

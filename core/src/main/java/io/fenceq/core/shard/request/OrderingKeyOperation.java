@@ -45,8 +45,8 @@ final class OrderingKeyOperation extends RequestOperation {
             describeKey(key, clientRequest.getGetOrderingKey());
         } else {
             if (change == null || change.getOutcome() == null) {
-                shard.lifecycle.setKeyPaused(
-                        this, key, clientRequest.getUpdateOrderingKey().getPaused());
+                var update = clientRequest.getUpdateOrderingKey();
+                shard.lifecycle.setKeyPaused(this, key, update.getPaused(), update.getTemporary());
                 if (isWaiting()) return;
                 if (change != null)
                     recordChange(change, ChangeRecord.newBuilder().setQueueId(partition.getQueueId()));

@@ -33,6 +33,7 @@ public final class KeyRow extends DigestRow {
     public long currentTaskId;
     public long successorCount;
     public boolean isPaused;
+    public boolean isPauseTemporary;
 
     /** As last read or written. It starts {@link #successors}. */
     private List<IndexEntry> firstSuccessors = List.of();
@@ -131,6 +132,7 @@ public final class KeyRow extends DigestRow {
         currentTaskId = record.getCurrentTaskId();
         successorCount = record.getSuccessorCount();
         isPaused = record.getIsPaused();
+        isPauseTemporary = record.getIsPauseTemporary();
         firstSuccessors = record.getFirstSuccessorsList().stream()
                 .map(IndexEntry::fromPointer)
                 .toList();
@@ -187,6 +189,7 @@ public final class KeyRow extends DigestRow {
             firstSuccessors.get(index).writeTo(output);
             output.endMessage(lengthOffset);
         }
+        output.writeBool(KeyRecord.IS_PAUSE_TEMPORARY_FIELD_NUMBER, isPauseTemporary);
         storage.resources.rowEncoder.putValue(mutations, encodeKey(), Mutations.NEVER_EXPIRES);
     }
 

@@ -1,5 +1,7 @@
 package io.fenceq.simulation;
 
+import io.fenceq.simulation.workload.ScalingOperator;
+
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -34,6 +36,9 @@ public final class Simulation {
     /** Lets connections that the faults have delayed reach their final state. */
     private static final long SETTLING_NANOS = 3 * SECOND;
 
+    /** Every seed that is a multiple of this also adds and removes replica sets. */
+    private static final int MOVE_INTERVAL_SEEDS = 4;
+
     private final Scheduler scheduler;
     private final Profile profile;
     private final SimulatedCluster cluster;
@@ -51,7 +56,10 @@ public final class Simulation {
 
     /** Runs {@code seed}. A failure is an AssertionError whose message has the command that replays it. */
     public static Result runSeed(long seed, @Nullable PrintStream trace) {
-        return runSeed(seed, trace, cluster -> () -> true);
+        return runSeed(
+                seed,
+                trace,
+                cluster -> seed % MOVE_INTERVAL_SEEDS == 0 ? new ScalingOperator(cluster, mover -> mover)::isFinished : () -> true);
     }
 
     /** {@code startClient} adds a client to the workload, and returns the test of whether that has finished. */

@@ -54,7 +54,7 @@ final class DemoCommand implements Callable<Integer> {
             cluster.killNode(KILLED_BROKER);
             run.recordEvent("killed " + KILLED_BROKER + " with SIGKILL; the others take over its shards");
             Thread.sleep(intervalMillis);
-            String leaderName = temporary.findStoreLeaderName();
+            String leaderName = temporary.findStoreLeaderName(0);
             cluster.killNode(leaderName);
             run.recordEvent("killed " + leaderName + ", a store leader, with SIGKILL");
             return run.finishRun();

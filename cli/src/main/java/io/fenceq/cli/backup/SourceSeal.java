@@ -1,5 +1,7 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.store.Seals;
+
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LeaseRecord;
@@ -59,11 +61,15 @@ final class SourceSeal {
         for (int index = 0; index < results.size(); index++) {
             int shard = acquisitions.get(index).shard();
             if (results.get(index) instanceof WriteResult.Acquired acquired) leasesByShard.put(shard, acquired.lease());
-            else
-                epochsByShard.put(
-                        shard, ((WriteResult.Fenced) results.get(index)).lease().epoch());
+            else recordConflict(shard, ((WriteResult.Fenced) results.get(index)).lease());
         }
         return leasesByShard;
+    }
+
+    private void recordConflict(int shard, LeaseRecord lease) throws IOException {
+        if (Seals.isSealed(lease))
+            throw new IOException("shard " + shard + " has just moved; finish `store replica-sets`, and repeat this command");
+        epochsByShard.put(shard, lease.epoch());
     }
 
     /** Leaves out the shards that brokers have taken back. */

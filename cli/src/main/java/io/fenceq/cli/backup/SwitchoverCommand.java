@@ -45,6 +45,8 @@ final class SwitchoverCommand implements Callable<Integer> {
                 var writer = new BlockingWriter(eventLoop -> location.connectForRestore(eventLoop, security, 1))) {
             if (first.state().clusterId != stream.getLayout().clusterId())
                 throw new IOException(path + " has the backup of another store; nothing was changed");
+            if (!writer.getLayout().moves().isEmpty())
+                throw new IOException("shards are moving; finish `store replica-sets` first; nothing was changed");
             Segment current = waitForCut(
                     stream, cut -> cut.header().number() > first.header().number(), "nothing was changed");
             if (current.state().lastGapMillis != first.state().lastGapMillis)

@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.testing.InMemoryShardStream;
+import io.fenceq.store.memory.InMemoryShardStream;
 import io.fenceq.store.testing.RandomOperations;
-import io.fenceq.store.testing.ShardModel;
+import io.fenceq.store.memory.ShardModel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -38,7 +38,7 @@ public final class Checkers {
 
     public Checkers(Scheduler scheduler, SimulatedStore store) {
         this.scheduler = scheduler;
-        state = new CommittedState(store.getState(), store.getLayout().getShardCount());
+        state = new CommittedState(store::getLease, store.getLayout().getShardCount());
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
         // ConsistentRows comes first, because it reads the bodies for DurableEnqueue.
         invariants = List.of(
@@ -64,7 +64,7 @@ public final class Checkers {
     /** Checks a store that has lost commits of {@code previous}. Only the invariants within one shard's rows apply. */
     public Checkers(Checkers previous, SimulatedStore store) {
         scheduler = previous.scheduler;
-        state = new CommittedState(store.getState(), store.getLayout().getShardCount());
+        state = new CommittedState(store::getLease, store.getLayout().getShardCount());
         state.addKnownQueuesAndEnqueues(previous.state);
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
         invariants = List.of(new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue);
@@ -82,7 +82,7 @@ public final class Checkers {
     public static Checkers createEmpty(Scheduler scheduler, SimulatedStore store) {
         return new Checkers(
                 scheduler,
-                new CommittedState(store.getState(), store.getLayout().getShardCount()));
+                new CommittedState(store::getLease, store.getLayout().getShardCount()));
     }
 
     public void setClocksAccurate(boolean areClocksAccurate) {

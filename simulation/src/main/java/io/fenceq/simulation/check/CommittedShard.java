@@ -45,6 +45,7 @@ final class CommittedShard {
     final NavigableMap<byte[], HistoryRow> historyRows = new TreeMap<>(Arrays::compareUnsigned);
 
     long maxTaskId;
+    long commitCount;
     long timeMillis;
 
     CommittedShard(int id) {

@@ -1,5 +1,8 @@
 package io.fenceq.simulation.check;
 
+import io.fenceq.store.LeaseRecord;
+import java.util.function.IntFunction;
+
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -65,10 +68,10 @@ public final class CommittedState {
     private final Map<String, List<CommittedTask>> tasksByTaskKey = new HashMap<>();
     private final ListMultimap<Long, NextStep> requestedStepsByLeaseSecret = ArrayListMultimap.create();
     private final RowKeys rowKeys = new RowKeys();
-    private final InMemoryState store;
+    private final IntFunction<LeaseRecord> leasesByShard;
 
-    CommittedState(InMemoryState store, int shardCount) {
-        this.store = store;
+    CommittedState(IntFunction<LeaseRecord> leasesByShard, int shardCount) {
+        this.leasesByShard = leasesByShard;
         this.shards =
                 IntStream.range(0, shardCount).mapToObj(CommittedShard::new).toList();
     }
@@ -132,7 +135,7 @@ public final class CommittedState {
     }
 
     long getTenureEpoch(int shard) {
-        return store.getLease(shard).tenureEpoch();
+        return leasesByShard.apply(shard).tenureEpoch();
     }
 
     boolean hasQueue(QueueDescriptor queue) {
@@ -167,9 +170,10 @@ public final class CommittedState {
 
     AppliedCommit applyCommit(WriteOperation.Commit commit) {
         CommittedShard shard = shards.get(commit.shard());
+        shard.commitCount++;
         var applied = new AppliedCommit(
                 shard,
-                store.getLease(shard.id),
+                leasesByShard.apply(shard.id),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 shard.maxTaskId,
@@ -344,7 +348,7 @@ public final class CommittedState {
         }
         checkInvariant(task != null, "nobody enqueued the task in shard=%s: %s", shard.id, record);
         shard.tasksByRow.put(row, requireNonNull(task));
-        task.creationSequence = store.getLease(shard.id).lastSequence();
+        task.creationSequence = shard.commitCount;
         shard.tasks.add(task);
         tasksByTaskKey.computeIfAbsent(task.taskKey, key -> new ArrayList<>(1)).add(task);
         return task;

@@ -1,5 +1,7 @@
 package io.fenceq.simulation.runtime;
 
+import io.fenceq.store.StoreLayout;
+
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import java.util.List;
@@ -26,6 +28,12 @@ final class SimulatedMembership {
 
     MembershipView getView() {
         return view;
+    }
+
+    void setLayout(StoreLayout layout) {
+        view = new MembershipView(view.version() + 1, view.members(), layout);
+        scheduler.trace(() -> "store view " + view.version() + " " + layout);
+        publisher.accept(view);
     }
 
     void register(Member member, Object connection) {
@@ -59,7 +67,7 @@ final class SimulatedMembership {
         List<Member> members =
                 registrationsByName.values().stream().map(Registration::member).toList();
         if (members.equals(view.members())) return;
-        view = new MembershipView(view.version() + 1, members);
+        view = new MembershipView(view.version() + 1, members, view.layout());
         scheduler.trace(() -> "store view " + view.version() + " "
                 + members.stream()
                         .map(other -> other.name() + (other.isDraining() ? "(draining)" : ""))

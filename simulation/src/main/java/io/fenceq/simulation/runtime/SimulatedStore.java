@@ -1,5 +1,13 @@
 package io.fenceq.simulation.runtime;
 
+import io.fenceq.store.LayoutCodec;
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.ShardLocation;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.fenceq.store.Member;
@@ -44,7 +52,7 @@ public final class SimulatedStore {
     private final Scheduler scheduler;
     private final Network network;
     private final Map<String, String> localSlowReasonsByNodeName = new HashMap<>();
-    private final StoreLayout layout;
+    private final StoreLayout initialLayout;
     private final InMemoryState leader = new InMemoryState();
     private final InMemoryState follower = new InMemoryState();
     private final ArrayDeque<WriteOperation> unreplicatedWrites = new ArrayDeque<>();
@@ -57,6 +65,8 @@ public final class SimulatedStore {
     private Interceptor<WriteOperation> writeInterceptor = (nodeName, operations, delivery) -> false;
     private Interceptor<ReadOperation> readResultInterceptor = (nodeName, operations, delivery) -> false;
     private Function<String, List<Integer>> nearGroupsByNodeName = nodeName -> List.of();
+    private final Map<Integer, Integer> stateKeysByShard = new HashMap<>();
+    private @Nullable SimulatedCopies copies;
     private double faultRate;
     private boolean isSpaceLow;
     private boolean hasHistory = true;
@@ -65,7 +75,7 @@ public final class SimulatedStore {
     public SimulatedStore(Scheduler scheduler, Network network, int shardCount, int groupCount) {
         this.scheduler = scheduler;
         this.network = network;
-        this.layout = StoreLayout.createRoundRobin(1, groupCount, shardCount);
+        initialLayout = StoreLayout.createRoundRobin(1, groupCount, shardCount);
         this.membership = new SimulatedMembership(scheduler, this::pushView);
     }
 
@@ -77,9 +87,22 @@ public final class SimulatedStore {
     }
 
     public StoreLayout getLayout() {
-        return layout;
+        return Objects.requireNonNullElse(membership.getView().layout(), initialLayout);
     }
 
+    /** Requires the history. */
+    public SimulatedCopies enableMoves() {
+        copies = new SimulatedCopies(initialLayout, scheduler.getRandom().nextInt(1, 1_000_000));
+        for (WriteOperation write : appliedWrites) copies.applyRequest(initialLayout.getGroup(write.shard()), List.of(write));
+        return copies;
+    }
+
+    /** Returns the lease of the slot in which a broker has last acquired {@code shard}. */
+    public LeaseRecord getLease(int shard) {
+        return leader.getLease(stateKeysByShard.getOrDefault(shard, shard));
+    }
+
+    /** Its shards are those that have not moved. */
     public InMemoryState getState() {
         return leader;
     }
@@ -161,6 +184,28 @@ public final class SimulatedStore {
         }
     }
 
+    /** Returns the shard of the states that stands for a slot. */
+    private int toStateKey(int storedGroup, int slot) {
+        boolean isInitial = slot < initialLayout.getShardCount() && storedGroup == initialLayout.getGroup(slot);
+        return isInitial ? slot : (storedGroup + 1) << Short.SIZE | slot;
+    }
+
+    private List<WriteResult> applyRequest(String nodeName, int storedGroup, List<WriteOperation> operations) {
+        if (copies == null) return applyWrites(nodeName, operations);
+        copies.applyRequest(storedGroup, operations);
+        return applyWrites(
+                nodeName,
+                operations.stream()
+                        .map(operation -> operation.withSlot(toStateKey(storedGroup, operation.shard())))
+                        .toList());
+    }
+
+    private void publishLayout() {
+        var get = new ReadOperation.Get(toStateKey(0, LayoutRow.SLOT), Long.MAX_VALUE, 0, List.of(LayoutRow.createKey()));
+        byte[] value = ((ReadResult.Values) requireNonNull(leader.read(get))).values().get(0);
+        membership.setLayout(LayoutCodec.decode(requireNonNull(value)));
+    }
+
     private List<WriteResult> applyWrites(String nodeName, List<WriteOperation> operations) {
         List<WriteResult> results = new ArrayList<>(operations.size());
         for (WriteOperation operation : operations) {
@@ -168,9 +213,17 @@ public final class SimulatedStore {
             WriteResult result = leader.write(operation);
             boolean isApplied = leader.getLease(operation.shard()).lastSequence() > previousSequence;
             scheduler.trace(() -> "store <- " + nodeName + " " + describeWrite(operation) + " = " + result);
+            int slot = operation.shard() & ShardLocation.SLOT_LIMIT;
+            int shard = initialLayout.getShardOfSlot(slot);
+            boolean isOfBroker = slot != LayoutRow.SLOT && SimulatedCopies.isBroker(leader.getLease(operation.shard()));
+            if (isOfBroker && result instanceof WriteResult.Acquired) stateKeysByShard.put(shard, operation.shard());
             if (isApplied && operation instanceof WriteOperation.Commit commit) {
                 scheduler.addToDigest(Arrays.hashCode(commit.mutations().getEncoded()));
-                commitListener.accept(commit);
+                if (isOfBroker) {
+                    stateKeysByShard.put(shard, commit.shard());
+                    commitListener.accept((WriteOperation.Commit) commit.withSlot(shard));
+                }
+                if (commit.shard() == toStateKey(0, LayoutRow.SLOT)) publishLayout();
             }
             results.add(result);
             if (!hasHistory) continue;
@@ -201,6 +254,7 @@ public final class SimulatedStore {
     private final class Connection implements Store {
         private final Node node;
         private Consumer<MembershipView> viewListener = view -> {};
+        private StoreLayout layout = SimulatedStore.this.getLayout();
         private boolean isInView;
         private boolean hasRegistered;
         private boolean isClosed;
@@ -215,13 +269,20 @@ public final class SimulatedStore {
         }
 
         @Override
+        public void adoptLayout(StoreLayout newLayout) {
+            layout = newLayout;
+        }
+
+        @Override
         public void write(int group, List<WriteOperation> operationList, Consumer<List<WriteResult>> callback) {
             List<WriteOperation> operations = List.copyOf(operationList);
             operations.forEach(operation -> checkGroup(group, operation.shard()));
             Consumer<List<WriteResult>> once =
                     callOnce(Collections.nCopies(operations.size(), WriteResult.UNKNOWN), callback);
+            int storedGroup = SimulatedCopies.toStoredGroup(layout, group);
+            if (storedGroup < 0) return;
             Runnable applyAndReply = () -> {
-                List<WriteResult> results = applyWrites(node.getName(), operations);
+                List<WriteResult> results = applyRequest(node.getName(), storedGroup, operations);
                 reply(0, () -> once.accept(results));
             };
             if (writeInterceptor.hold(node.getName(), operations, applyAndReply)) return;
@@ -233,7 +294,7 @@ public final class SimulatedStore {
             long lateNanos = scheduler.drawNanos(Scheduler.MILLI, MAX_LATE_WRITE_NANOS);
             switch (scheduler.drawElement(List.of(WriteFault.values()))) {
                 case DROPPED -> {}
-                case REPLY_LOST -> send(group, 0, () -> applyWrites(node.getName(), operations));
+                case REPLY_LOST -> send(group, 0, () -> applyRequest(node.getName(), storedGroup, operations));
                 case LATE -> send(group, lateNanos, applyAndReply);
                 case DUPLICATED -> {
                     send(group, 0, applyAndReply);
@@ -252,10 +313,12 @@ public final class SimulatedStore {
             operations.forEach(operation -> checkGroup(group, operation.shard()));
             Consumer<List<ReadResult>> once =
                     callOnce(Collections.nCopies(operations.size(), ReadResult.UNAVAILABLE), callback);
+            int storedGroup = SimulatedCopies.toStoredGroup(layout, group);
+            if (storedGroup < 0) return;
             send(group, drawReadDelayNanos(), () -> {
                 boolean isFollower = hasHistory && scheduler.getRandom().nextBoolean();
                 List<ReadResult> results = operations.stream()
-                        .map(operation -> serveRead(operation, isFollower))
+                        .map(operation -> serveRead(operation.withSlot(toStateKey(storedGroup, operation.shard())), isFollower))
                         .toList();
                 Runnable delivery = () -> reply(drawReadDelayNanos(), () -> once.accept(results));
                 if (!readResultInterceptor.hold(node.getName(), operations, delivery)) delivery.run();
@@ -267,7 +330,7 @@ public final class SimulatedStore {
         }
 
         private void checkGroup(int group, int shard) {
-            checkArgument(layout.getGroup(shard) == group, "shard %s is not in group %s", shard, group);
+            checkArgument(shard >= layout.getShardCount() || initialLayout.getGroup(shard) == group, "shard %s is not in group %s", shard, group);
         }
 
         @Override

@@ -22,7 +22,7 @@ import io.fenceq.store.stream.StreamGapException;
 import io.fenceq.store.stream.StreamPosition;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.store.testing.RandomOperations;
-import io.fenceq.store.testing.ShardModel;
+import io.fenceq.store.memory.ShardModel;
 import io.fenceq.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,7 @@
 package io.fenceq.store.testing;
 
+import io.fenceq.store.memory.ShardModel;
+import io.fenceq.store.memory.InMemoryShardStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;

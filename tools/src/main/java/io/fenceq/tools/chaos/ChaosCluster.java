@@ -49,13 +49,14 @@ final class ChaosCluster implements AutoCloseable {
     private final @Nullable ChaosDatabase database;
 
     /** With a {@code database}, which the caller closes, the cluster has no store nodes. */
-    ChaosCluster(double storeTimeoutRate, @Nullable ChaosDatabase database) throws IOException, InterruptedException {
+    ChaosCluster(double storeTimeoutRate, @Nullable ChaosDatabase database, int replicaSetCount) throws IOException, InterruptedException {
         this.database = database;
         try {
             temporary = TemporaryCluster.start(
                     storeTimeoutRate,
                     STORE_TIMEOUT_MILLIS,
                     database == null ? null : database.getUrl(),
+                    replicaSetCount,
                     this::routeThroughProxies);
         } catch (UncheckedIOException e) {
             network.close();
@@ -174,12 +175,14 @@ final class ChaosCluster implements AutoCloseable {
     void waitUntilCaughtUp(String storeName, Duration timeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<NodeStatus> targets = new ArrayList<>();
+        ClusterNode node = temporary.getCluster().findNode(storeName);
         for (ClusterNode store : temporary.getCluster().getStores()) {
+            if (!store.findOption("--nodes").equals(node.findOption("--nodes"))) continue;
             targets.add(
                     new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(requireNonNull(store.address()), timeout));
         }
         String address =
-                requireNonNull(temporary.getCluster().findNode(storeName).address());
+                requireNonNull(node.address());
         while (true) {
             NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(address, timeout);
             if (targets.stream().allMatch(target -> hasCaughtUp(status, target))) {

@@ -17,6 +17,7 @@ import io.fenceq.verification.load.RunOptions;
 import io.fenceq.verification.report.RunResult;
 import io.fenceq.verification.workload.Workload;
 import io.fenceq.verification.workload.WorkloadReader;
+import java.util.concurrent.locks.ReentrantLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,9 +95,9 @@ public final class ChaosCommand implements Callable<Integer> {
                         ? WorkloadReader.readBuiltIn("chaos", workloadOptions.getOverrides())
                         : WorkloadReader.readFile(workloadFile, workloadOptions.getOverrides()));
         for (FaultType type : faultTypes)
-            checkArgument(supportsFault(type), "the fault %s does not apply to this store", type);
+            checkArgument(supportsFault(type), "the fault %s does not apply to this store or to --soak", type);
         try (var database = usesPostgres ? new ChaosDatabase() : null;
-                var chaosCluster = new ChaosCluster(FaultInjector.STORE_TIMEOUT_RATES.get(0), database)) {
+                var chaosCluster = new ChaosCluster(FaultInjector.STORE_TIMEOUT_RATES.get(0), database, isSelected(FaultType.MOVE_SHARDS) ? 2 : 1)) {
             TemporaryCluster temporary = chaosCluster.getTemporaryCluster();
             report.printLine("Seed " + seed + "; the cluster's logs are in " + temporary.getDirectory());
             RunResult result = runWithFaults(workload, chaosCluster);
@@ -120,12 +121,13 @@ public final class ChaosCommand implements Callable<Integer> {
         try (var run = LoadRun.start(
                 workload,
                 RunOptions.of(
-                        chaosCluster.getClientAddresses(), cluster.getHttpAddresses(), seed, report::printLine))) {
+                        chaosCluster.getClientAddresses(), cluster.getHttpAddresses(), seed, report::printLine));
+                var moves = new MoveInjector(chaosCluster.getTemporaryCluster(), run)) {
             Thread.sleep(TimeUnit.SECONDS.toMillis(workload.warmupSeconds()));
             long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(workload.measuredSeconds());
             var injector = new FaultInjector(chaosCluster, run, isSoak ? SOAK_SPARED_NODES : List.of());
             List<Thread> threads = Arrays.stream(FaultType.Layer.values())
-                    .map(layer -> new Thread(() -> injectFaults(layer, injector, cluster, endNanos), "chaos-" + layer))
+                    .map(layer -> new Thread(() -> injectFaults(layer, layer == FaultType.Layer.REPLICA_SETS ? moves::injectFault : injector::injectFault, cluster, endNanos), "chaos-" + layer))
                     .toList();
             threads.forEach(Thread::start);
             for (Thread thread : threads) {
@@ -138,6 +140,7 @@ public final class ChaosCommand implements Callable<Integer> {
             RunResult result = run.finishRun();
             try {
                 checkNodesAreRunning(chaosCluster.getTemporaryCluster().getNodes(), cluster);
+                moves.finishChange();
                 cluster.waitUntilSettled(SETTLE_TIMEOUT);
                 if (!usesPostgres) chaosCluster.getTemporaryCluster().checkReplicasAgree();
             } catch (IOException e) {
@@ -148,15 +151,17 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     /** Runs the schedule of one layer until {@code endNanos}, or until a node fails to recover. */
-    private void injectFaults(FaultType.Layer layer, FaultInjector injector, LocalCluster cluster, long endNanos) {
+    private void injectFaults(FaultType.Layer layer, FaultAction injector, LocalCluster cluster, long endNanos) {
         List<FaultType> types = Arrays.stream(FaultType.values())
-                .filter(type -> type.getLayer() == layer && (faultTypes.isEmpty() || faultTypes.contains(type)))
-                .filter(this::supportsFault)
+                .filter(type -> type.getLayer() == layer && isSelected(type))
                 .toList();
         var schedule = new FaultSchedule(types, seed ^ layer.name().hashCode());
         while (!types.isEmpty() && harnessFailures.isEmpty()) {
             Fault fault = schedule.createNextFault();
-            Lock lock = fault.type().isExclusive() ? layerLock.writeLock() : layerLock.readLock();
+            // Moves overlap with every other fault.
+            Lock lock = layer == FaultType.Layer.REPLICA_SETS
+                    ? new ReentrantLock()
+                    : fault.type().isExclusive() ? layerLock.writeLock() : layerLock.readLock();
             try {
                 Thread.sleep(fault.delayMillis() * (isSoak ? SOAK_DELAY_FACTOR : 1));
                 lock.lock();
@@ -164,8 +169,8 @@ public final class ChaosCommand implements Callable<Integer> {
                     if (System.nanoTime() - endNanos > 0) {
                         return;
                     }
-                    checkNodesAreRunning(
-                            layer == FaultType.Layer.BROKERS ? cluster.getBrokers() : cluster.getStores(), cluster);
+                    if (layer == FaultType.Layer.BROKERS) checkNodesAreRunning(cluster.getBrokers(), cluster);
+                    if (layer == FaultType.Layer.STORE) checkNodesAreRunning(cluster.getStores(), cluster);
                     injector.injectFault(fault);
                     faultCountsByType.merge(fault.type(), 1, Integer::sum);
                 } finally {
@@ -177,7 +182,17 @@ public final class ChaosCommand implements Callable<Integer> {
         }
     }
 
+    private interface FaultAction {
+        void injectFault(Fault fault) throws IOException, InterruptedException;
+    }
+
+    private boolean isSelected(FaultType type) {
+        return supportsFault(type) && (faultTypes.isEmpty() || faultTypes.contains(type));
+    }
+
     private boolean supportsFault(FaultType type) {
+        // A long run would use up the slots of the shards.
+        if (type == FaultType.MOVE_SHARDS) return !usesPostgres && !isSoak;
         return usesPostgres ? ChaosDatabase.supportsFault(type) : type != FaultType.FAIL_OVER_DATABASE;
     }
 

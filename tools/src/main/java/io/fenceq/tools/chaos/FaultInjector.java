@@ -66,7 +66,12 @@ final class FaultInjector {
     private void applyFault(Fault fault) throws IOException, InterruptedException {
         var random = new SplittableRandom(fault.seed());
         String broker = brokers.get(random.nextInt(brokers.size()));
-        String store = stores.get(random.nextInt(stores.size()));
+        // A fault of the store affects one replica set.
+        int setIndex = Math.floorMod(fault.seed(), Math.max(1, temporary.listReplicaSets().size()));
+        List<String> replicas = chaosCluster.getDatabase() != null
+                ? stores
+                : temporary.listReplicaSets().get(setIndex).stream().map(ClusterNode::name).toList();
+        String store = replicas.get(random.nextInt(replicas.size()));
         String killableBroker = replaceSparedNode(broker, brokers);
         String killableStore = replaceSparedNode(store, stores);
         Direction oneWay = random.nextBoolean() ? Direction.OUTBOUND : Direction.INBOUND;
@@ -95,26 +100,27 @@ final class FaultInjector {
             case RESTART_WORKERS_GRACEFULLY ->
                 run.replaceWorkers(REPLACED_WORKER_FRACTION, /* isGraceful= */ true, random);
             case KILL_STORE_LEADER ->
-                killNodes(List.of(replaceSparedNode(temporary.findStoreLeaderName(), stores)), millis);
-            case PAUSE_STORE_LEADER -> pauseNode(temporary.findStoreLeaderName(), millis);
-            case SLOW_STORE_LEADER -> slowNode(temporary.findStoreLeaderName(), random.nextBoolean(), millis);
-            case ISOLATE_STORE_LEADER -> cutNode(temporary.findStoreLeaderName(), stores, Direction.BOTH, millis);
+                killNodes(List.of(replaceSparedNode(temporary.findStoreLeaderName(setIndex), stores)), millis);
+            case PAUSE_STORE_LEADER -> pauseNode(temporary.findStoreLeaderName(setIndex), millis);
+            case SLOW_STORE_LEADER -> slowNode(temporary.findStoreLeaderName(setIndex), random.nextBoolean(), millis);
+            case ISOLATE_STORE_LEADER -> cutNode(temporary.findStoreLeaderName(setIndex), stores, Direction.BOTH, millis);
             case CUT_STORE_ONE_WAY -> cutNode(store, allNodes, oneWay, millis);
-            case SLOW_DISKS -> slowDisks(excludeNode(stores, store), random, millis);
+            case SLOW_DISKS -> slowDisks(excludeNode(replicas, store), random, millis);
             case FULL_DISK -> fillDisk(killableStore, millis);
             case ERASE_DISK -> eraseDisk(killableStore);
             case RESTORE_OLD_DISK -> restoreOldDisk(killableStore, millis);
             case LOSE_QUORUM ->
                 killNodes(
                         excludeNode(
-                                stores,
-                                stores.stream()
+                                replicas,
+                                replicas.stream()
                                         .filter(sparedNodes::contains)
                                         .findAny()
                                         .orElse(store)),
                         millis);
             case RESTART_STORES_GRACEFULLY -> restartWithNextTimeoutRate(stores);
             case FAIL_OVER_DATABASE -> throw new IllegalArgumentException("the cluster has no database");
+            case MOVE_SHARDS -> throw new IllegalArgumentException("moves are not a fault of the nodes");
             case KILL_ALL_NODES -> killNodes(excludeSparedNodes(allNodes), millis);
         }
     }

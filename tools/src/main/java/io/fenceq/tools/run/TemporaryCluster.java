@@ -1,5 +1,6 @@
 package io.fenceq.tools.run;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceq.cli.cluster.ClusterOptions;
@@ -44,14 +45,15 @@ public final class TemporaryCluster implements AutoCloseable {
     public static TemporaryCluster start(
             double storeTimeoutRate, long storeTimeoutMillis, UnaryOperator<ClusterNode> configureNode)
             throws IOException, InterruptedException {
-        return start(storeTimeoutRate, storeTimeoutMillis, null, configureNode);
+        return start(storeTimeoutRate, storeTimeoutMillis, null, 1, configureNode);
     }
 
-    /** With a {@code databaseUrl}, starts no store nodes. */
+    /** With a {@code databaseUrl}, starts no store nodes. Otherwise each replica set has 3. */
     public static TemporaryCluster start(
             double storeTimeoutRate,
             long storeTimeoutMillis,
             @Nullable String databaseUrl,
+            int replicaSetCount,
             UnaryOperator<ClusterNode> configureNode)
             throws IOException, InterruptedException {
         var temporary = new TemporaryCluster(Files.createTempDirectory("fenceq-"));
@@ -62,7 +64,7 @@ public final class TemporaryCluster implements AutoCloseable {
                 0,
                 storeTimeoutRate,
                 storeTimeoutMillis,
-                databaseUrl);
+                databaseUrl, replicaSetCount);
         // If the start fails, the directory stays, because the error message refers to its logs.
         LocalCluster cluster = LocalCluster.start(options, node -> configureNode.apply(addGroups(node)));
         synchronized (temporary) {
@@ -86,25 +88,31 @@ public final class TemporaryCluster implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the store node that leads the first Raft group. */
-    public String findStoreLeaderName() throws IOException, InterruptedException {
-        return new StoreAdmin(TransportSecurity.PLAINTEXT).findLeaderName(getStoreAddresses(), 0, STORE_TIMEOUT);
+    /** Returns the store nodes of each replica set. */
+    public List<List<ClusterNode>> listReplicaSets() {
+        return Lists.partition(getCluster().getStores(), NODE_COUNT_PER_ROLE);
     }
 
-    /** Throws unless all replicas of the first Raft group have the same state at one log index. */
+    /** Returns the store node that leads the first Raft group of a replica set. */
+    public String findStoreLeaderName(int setIndex) throws IOException, InterruptedException {
+        return new StoreAdmin(TransportSecurity.PLAINTEXT)
+                .findLeaderName(listAddresses(listReplicaSets().get(setIndex)), 0, STORE_TIMEOUT);
+    }
+
+    /** Throws unless all replicas of each set's first Raft group have the same state at one log index. */
     public void checkReplicasAgree() throws IOException, InterruptedException {
-        ChecksumReport report =
-                new StoreAdmin(TransportSecurity.PLAINTEXT).compareChecksums(getStoreAddresses(), 0, STORE_TIMEOUT);
-        if (report.hasMismatch() || report.checksumByNode().size() < NODE_COUNT_PER_ROLE) {
-            throw new IOException(
-                    "expected " + NODE_COUNT_PER_ROLE + " replicas with equal checksums, but got " + report);
+        for (List<ClusterNode> stores : listReplicaSets()) {
+            ChecksumReport report =
+                    new StoreAdmin(TransportSecurity.PLAINTEXT).compareChecksums(listAddresses(stores), 0, STORE_TIMEOUT);
+            if (report.hasMismatch() || report.checksumByNode().size() < NODE_COUNT_PER_ROLE) {
+                throw new IOException(
+                        "expected " + NODE_COUNT_PER_ROLE + " replicas with equal checksums, but got " + report);
+            }
         }
     }
 
-    private List<String> getStoreAddresses() {
-        return getCluster().getStores().stream()
-                .map(store -> Objects.requireNonNull(store.address()))
-                .toList();
+    private static List<String> listAddresses(List<ClusterNode> stores) {
+        return stores.stream().map(store -> Objects.requireNonNull(store.address())).toList();
     }
 
     /** Keeps the logs and data for a post-mortem. */

@@ -1,6 +1,6 @@
 package io.fenceq.verification.chaos;
 
-/** The faults of a chaos run. Those of one layer follow each other, and overlap with those of the other layer. */
+/** The faults of a chaos run. Those of one layer follow each other, and overlap with those of the other layers. */
 public enum FaultType {
     KILL_BROKER(Layer.BROKERS),
     PAUSE_BROKER(Layer.BROKERS),
@@ -34,12 +34,16 @@ public enum FaultType {
     RESTART_STORES_GRACEFULLY(Layer.STORE),
     /** Only on PostgreSQL: the synchronous standby replaces the primary. */
     FAIL_OVER_DATABASE(Layer.STORE),
-    KILL_ALL_NODES(Layer.STORE);
+    KILL_ALL_NODES(Layer.STORE),
+
+    /** Removes the second replica set or adds it again, with commands that overlap and are killed. */
+    MOVE_SHARDS(Layer.REPLICA_SETS);
 
     /** A group of faults that affect the same nodes. */
     public enum Layer {
         BROKERS,
-        STORE
+        STORE,
+        REPLICA_SETS
     }
 
     private final Layer layer;

@@ -1,4 +1,4 @@
-package io.fenceq.store.testing;
+package io.fenceq.store.memory;
 
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRules;
@@ -226,7 +226,8 @@ public final class InMemoryShardStream implements ShardStream, SlotStore {
     @Override
     public void close() {}
 
-    private List<WriteResult> appendEntry(int group, List<WriteOperation> operations) {
+    /** Applies one request, without a call of the interceptor. */
+    public List<WriteResult> appendEntry(int group, List<WriteOperation> operations) {
         logs.get(group).entries.add(operations);
         return operations.stream()
                 .map(operation ->

@@ -1,4 +1,4 @@
-package io.fenceq.store.testing;
+package io.fenceq.store.memory;
 
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** The lease and all rows of one shard, for comparisons of a source with its copy. */
 public final class ShardModel implements Mutations.Visitor {
     @SuppressWarnings("ArrayRecordComponent") // Compared as text.
-    record Row(byte[] value, long expiresAtMillis) {}
+    public record Row(byte[] value, long expiresAtMillis) {}
 
-    final NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    public final NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(Arrays::compareUnsigned);
     private LeaseRecord lease = LeaseRecord.INITIAL;
 
     public WriteResult applyOperation(WriteOperation operation) {

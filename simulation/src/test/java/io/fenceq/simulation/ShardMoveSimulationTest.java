@@ -1,0 +1,48 @@
+package io.fenceq.simulation;
+
+import io.fenceq.simulation.workload.ScalingOperator;
+import java.util.ArrayList;
+import java.util.List;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The product's moves under all faults, and wrong variants of them that the checks must find. */
+class ShardMoveSimulationTest {
+    private static final int MAX_SEEDS_PER_DEFECT = 1_000;
+
+    @Test
+    void keepsEveryGuaranteeWhileShardsMove() {
+        List<ScalingOperator> operators = new ArrayList<>();
+        int seedCount = Integer.getInteger("seedCount", 20);
+        for (int seed = 1; seed <= seedCount; seed++) {
+            Simulation.runSeed(seed, null, cluster -> {
+                operators.add(new ScalingOperator(cluster, mover -> mover));
+                return operators.get(operators.size() - 1)::isFinished;
+            });
+        }
+        assertTrue(operators.stream().mapToInt(ScalingOperator::getMoveCount).sum() > seedCount);
+    }
+
+    @Test
+    void replaysASeedWithMovesIdentically() {
+        assertEquals(Simulation.runSeed(8, null), Simulation.runSeed(8, null));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsTheViolationOfADefect(DefectiveMover.Defect defect) {
+        AssertionError failure = assertThrows(AssertionError.class, () -> {
+            for (int seed = 1; seed <= MAX_SEEDS_PER_DEFECT; seed++) {
+                Simulation.runSeed(
+                        seed, null, cluster -> new ScalingOperator(cluster, mover -> DefectiveMover.addDefect(mover, defect))::isFinished);
+            }
+        });
+        System.out.println(defect + " " + failure.getMessage());
+        assertTrue(String.valueOf(failure.getMessage()).matches("(?s).*(" + defect.expectedFailure + ").*"), failure::toString);
+    }
+}

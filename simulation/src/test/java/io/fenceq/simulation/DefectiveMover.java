@@ -35,7 +35,7 @@ final class DefectiveMover implements SlotStore {
         NO_SEAL(WRONG_ROWS),
         NO_EPOCH_FLOOR("is not above"),
         TAKE_USED_TARGET(WRONG_ROWS),
-        PUBLISH_BEFORE_SEAL(WRONG_ROWS + "|is not above|was reused"),
+        PUBLISH_BEFORE_SEAL(WRONG_ROWS + "|is not above"),
         SEAL_ANY_EPOCH(WRONG_ROWS + "|is not above"),
         COPY_OUTDATED_ROWS(WRONG_ROWS);
 

@@ -140,11 +140,11 @@ class NodeFaultTest {
     @Test
     void keepsTasksWhenStoreLeaderIsKilled() throws Exception {
         LeasedTask charge = enqueuePairAndLeaseFirst("leader-killed");
-        String leaderName = temporary.findStoreLeaderName();
+        String leaderName = temporary.findStoreLeaderName(0);
 
         cluster.killNode(leaderName);
 
-        assertNotEquals(leaderName, temporary.findStoreLeaderName());
+        assertNotEquals(leaderName, temporary.findStoreLeaderName(0));
         finishPair("leader-killed", charge);
     }
 

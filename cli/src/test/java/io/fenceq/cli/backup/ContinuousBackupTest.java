@@ -1,5 +1,17 @@
 package io.fenceq.cli.backup;
 
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.ShardMove;
+import io.fenceq.store.move.ShardMover;
+import io.fenceq.store.stream.ImportProgress;
+import io.fenceq.store.stream.ShardImporter;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -42,6 +54,7 @@ final class ContinuousBackupTest {
     private RandomOperations operations = new RandomOperations(1, 1);
     private Random random = new Random(1);
     private BackupFollower.Limits limits = BackupFollower.Limits.createDefaults(RETENTION);
+    private @Nullable BackupFollower movesFollower;
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
 
     @TempDir
@@ -96,6 +109,55 @@ final class ContinuousBackupTest {
         assertEquals(statesByCutEnd.get(firstCutEnd), restoreState(firstCutEnd));
         assertFails("is before the backup", () -> restoreState(firstCutEnd.minusMillis(1)));
         assertFalse(Files.exists(getSegment(1)), "the retention has deleted nothing");
+    }
+
+    /** Shards move between the follower's calls, and the follower runs between those of a move. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void followsMovingShardsWithoutAGap(long seed) throws Exception {
+        source = new InMemoryShardStream(seed, SHARD_COUNT, 4);
+        operations = new RandomOperations(seed, 1);
+        random = new Random(seed);
+        limits = new BackupFollower.Limits(Duration.ofDays(1), 8_000, 5_000);
+        writeToSource(50);
+        var isMoving = new AtomicBoolean();
+        var isFollowing = new AtomicBoolean();
+        source.setInterceptor(() -> {
+            writeToSource(random.nextInt(2));
+            if (random.nextInt(25) == 0) runUnlessActive(isMoving, this::moveRandomShard);
+            if (random.nextInt(5) == 0) runUnlessActive(isFollowing, this::runFollowerStep);
+        });
+        while (statesByCutEnd.size() < 30 || source.locateShard(0).slot() < 4 * SHARD_COUNT) runUnlessActive(isFollowing, this::runFollowerStep);
+
+        assertTrue(reports.stream().noneMatch(report -> report.startsWith("Gap: ")), reports::toString);
+        for (var state : statesByCutEnd.entrySet()) assertEquals(state.getValue(), restoreState(state.getKey()));
+    }
+
+    private static void runUnlessActive(AtomicBoolean isActive, InMemoryShardStream.Interceptor action)
+            throws IOException, InterruptedException {
+        if (isActive.getAndSet(true)) return;
+        action.interceptCall();
+        isActive.set(false);
+    }
+
+    private void runFollowerStep() throws IOException, InterruptedException {
+        now = now.plusMillis(100);
+        int percentile = random.nextInt(100);
+        if (movesFollower == null || percentile < 3) movesFollower = startFollower();
+        if (percentile < 20) writeCut(movesFollower);
+        else if (percentile < 40) movesFollower.readCommits();
+        else movesFollower.copyRows();
+    }
+
+    /** The layout lags behind some of the seals. */
+    private void moveRandomShard() throws IOException, InterruptedException {
+        ShardLocation location = source.locateShard(random.nextInt(SHARD_COUNT));
+        var move = new ShardMove(location, new ShardLocation(random.nextInt(4), location.slot() + SHARD_COUNT));
+        var mover = new ShardMover(source, source, () -> random.nextLong(2, Long.MAX_VALUE));
+        mover.moveShard(move, () -> {});
+        if (random.nextBoolean()) return;
+        LayoutRow.updateLayout(source, layout -> layout.withLocations(List.of(move.target())));
+        mover.dropSource(move);
     }
 
     @Test
@@ -260,7 +322,9 @@ final class ContinuousBackupTest {
     }
 
     private static String describeShard(ShardModel shard, long epoch, long shardTimeMillis) {
-        return epoch + " at " + shardTimeMillis + ": " + shard.describeRows(shardTimeMillis);
+        Map<String, String> rows = shard.describeRows(shardTimeMillis);
+        rows.remove(HexFormat.of().formatHex(ImportProgress.createKey()));
+        return epoch + " at " + shardTimeMillis + ": " + rows;
     }
 
     private void writeToSource(int operationCount) {
@@ -271,8 +335,11 @@ final class ContinuousBackupTest {
             InMemoryShardStream source, RandomOperations operations, Random random, int operationCount) {
         for (int i = 0; i < operationCount; i++) {
             int shard = random.nextInt(SHARD_COUNT);
-            WriteOperation operation =
-                    operations.createWrite(shard, source.getShard(shard).getLease());
+            LeaseRecord lease = source.getShard(shard).getLease();
+            if (Seals.isFrozen(lease)) continue;
+            WriteOperation operation = ShardImporter.isImporting(lease)
+                    ? new WriteOperation.AcquireLease(shard, 3, lease.epoch(), "broker", 0)
+                    : operations.createWrite(shard, lease);
             source.write(operation instanceof WriteOperation.Commit commit ? avoidParsedTables(commit) : operation);
         }
     }

@@ -29,6 +29,8 @@ import java.util.function.Consumer;
 
 /** One process of `store replica-sets`. Its requests suffer the store's faults, and its threads run in the simulation's order. */
 final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host {
+    private static final double LATE_WRITE_RATE = 0.2;
+
     private final Scheduler scheduler;
     private final Store store;
     private final ShardStream logs;
@@ -53,6 +55,9 @@ final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host 
 
     @Override
     public List<WriteResult> write(int group, List<WriteOperation> operations) throws IOException, InterruptedException {
+        // A late seal or change of the layout lets brokers and other commands act first.
+        if (operations.size() == 2 && scheduler.drawChance(LATE_WRITE_RATE))
+            threads.sleep(scheduler.drawNanos(300 * Scheduler.MILLI, 2 * Scheduler.SECOND));
         return repeatRequest(group, callback -> store.write(group, operations, callback), WriteResult.UNKNOWN);
     }
 
@@ -133,9 +138,8 @@ final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host 
         return storedGroup;
     }
 
-    /** A rare long wait lets a freeze time out. */
     private void waitForRoundTrip() throws InterruptedException {
-        threads.sleep(scheduler.drawNanos(Scheduler.MILLI / 10, scheduler.drawChance(0.02) ? 2 * Scheduler.SECOND : Scheduler.MILLI));
+        threads.sleep(scheduler.drawNanos(Scheduler.MILLI / 10, (scheduler.drawChance(0.05) ? 200 : 1) * Scheduler.MILLI));
     }
 
     private <R> List<R> repeatRequest(int group, Consumer<Consumer<List<R>>> sendRequest, R indefiniteResult)

@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.server;
 
+import com.google.protobuf.ByteString;
+
 import static io.fenceq.store.raft.consensus.AdaptiveTimeout.MIN_HOLD_MILLIS;
 import static io.fenceq.store.raft.rpc.Heartbeat.SILENCE_TIMEOUT_MILLIS;
 import static io.fenceq.store.raft.server.MemberRegistry.SHORT_TIMEOUT_MILLIS;
@@ -40,6 +42,24 @@ class MembershipServiceTest {
         advanceTime(MembershipService.TICK_MILLIS, first);
         assertEquals(List.of(first.member), first.getLastUpdate().updatedMembers());
         assertEquals(1, first.confirmationCount);
+    }
+
+    @Test
+    void publishesANewLayoutAsAViewAndSendsItToNewMembers() {
+        startWithMembers(first);
+        long previousVersion = first.getLastUpdate().version();
+        ByteString layout = ByteString.copyFromUtf8("layout");
+
+        service.setLayout(layout);
+        service.publishChanges(nowMillis);
+        assertEquals(
+                new ViewUpdate(previousVersion + 1, Members.computeDigest(first.member), List.of(), List.of(), layout),
+                first.getLastUpdate());
+
+        advanceTime(HEARTBEAT_INTERVAL_MILLIS, first, second);
+        assertEquals(layout, second.updates.get(0).layout());
+        assertEquals(ByteString.EMPTY, first.getLastUpdate().layout());
+        assertEquals(Members.computeDigest(first.member) + ViewUpdate.computeDigest(layout), first.getLastUpdate().baseDigest());
     }
 
     @Test

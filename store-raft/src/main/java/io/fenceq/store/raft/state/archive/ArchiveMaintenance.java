@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.state.archive;
 
+import java.util.BitSet;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -89,8 +91,14 @@ public final class ArchiveMaintenance {
         }
         if (!costlyRuns.isEmpty()) return reserveFiles(costlyRuns, () -> mergeRuns(costlyRuns, view));
 
+        for (Segment segment : view.segmentsByFirstId.values()) {
+            BitSet droppedShards = segment.findDroppedShards(getShardTimeMillis);
+            if (!busyFiles.contains(segment) && MergePolicy.needsRewrite(segment, droppedShards))
+                return reserveFiles(List.of(segment), () -> mergeSegments(List.of(segment), droppedShards));
+        }
+
         List<Segment> segments = MergePolicy.selectSegments(view, busyFiles);
-        return segments.isEmpty() ? null : reserveFiles(segments, () -> mergeSegments(segments));
+        return segments.isEmpty() ? null : reserveFiles(segments, () -> mergeSegments(segments, new BitSet()));
     }
 
     private boolean isExpired(ArchiveFile file, ArchiveView view) {
@@ -109,11 +117,11 @@ public final class ArchiveMaintenance {
         };
     }
 
-    private void mergeSegments(List<Segment> inputs) throws IOException {
+    private void mergeSegments(List<Segment> inputs, BitSet omittedShards) throws IOException {
         replaceFiles(
                 inputs,
                 List.of(FileMerger.mergeSegments(
-                        inputs, archive.createPath(Segment.EXTENSION), new Pacer(SEGMENT_PAUSE_FACTOR))));
+                        inputs, omittedShards, archive.createPath(Segment.EXTENSION), new Pacer(SEGMENT_PAUSE_FACTOR))));
     }
 
     private void mergeRuns(List<IndexRun> inputs, ArchiveView view) throws IOException {

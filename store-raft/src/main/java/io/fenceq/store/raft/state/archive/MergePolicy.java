@@ -1,5 +1,7 @@
 package io.fenceq.store.raft.state.archive;
 
+import java.util.BitSet;
+
 import com.google.common.annotations.VisibleForTesting;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +32,16 @@ final class MergePolicy {
     /** Bounds the writes when the filters have far too little memory; look-ups then read more. */
     private static final int MAX_REWRITTEN_PER_NEW_ENTRY = 64;
 
+    /** While shards move away one by one, a segment is rewritten whenever this part of its shards has left. */
+    private static final double MIN_DROPPED_SHARD_FRACTION = 0.2;
+
     private MergePolicy() {}
+
+    /** A segment that has only dropped shards is deleted instead. */
+    static boolean needsRewrite(Segment segment, BitSet droppedShards) {
+        int droppedCount = droppedShards.cardinality();
+        return droppedCount >= MIN_DROPPED_SHARD_FRACTION * segment.countShards() && droppedCount < segment.countShards();
+    }
 
     /** Returns adjacent segments of one lifetime class. They are merged only to limit the number of files. */
     static List<Segment> selectSegments(ArchiveView view, Set<ArchiveFile> busyFiles) {

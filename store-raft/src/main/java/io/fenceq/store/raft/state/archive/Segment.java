@@ -1,5 +1,8 @@
 package io.fenceq.store.raft.state.archive;
 
+import io.fenceq.store.Mutations;
+import java.util.BitSet;
+
 import io.fenceq.store.LeaseRules;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -87,5 +90,18 @@ final class Segment extends ArchiveFile {
             if (!LeaseRules.isExpired(maxExpiryMillis[i], getShardTimeMillis.applyAsLong(shards[i]))) return false;
         }
         return true;
+    }
+
+    int countShards() {
+        return shards.length;
+    }
+
+    /** Returns the shards in which even a row without an expiry is absent, because they have moved to another group. */
+    BitSet findDroppedShards(IntToLongFunction getShardTimeMillis) {
+        var dropped = new BitSet();
+        for (char shard : shards) {
+            if (LeaseRules.isExpired(Mutations.NEVER_EXPIRES, getShardTimeMillis.applyAsLong(shard))) dropped.set(shard);
+        }
+        return dropped;
     }
 }

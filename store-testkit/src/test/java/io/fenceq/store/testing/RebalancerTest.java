@@ -1,0 +1,199 @@
+package io.fenceq.store.testing;
+
+import java.util.Comparator;
+import java.util.Optional;
+
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.memory.InMemoryShardStream;
+import io.fenceq.store.move.LayoutRepair;
+import io.fenceq.store.move.NewReplicaSet;
+import io.fenceq.store.move.Rebalancer;
+import io.fenceq.store.move.ShardMover;
+import io.fenceq.store.stream.ImportProgress;
+import io.fenceq.store.stream.ShardImporter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whole changes of the replica sets on a store in memory, in which each set has one group. */
+final class RebalancerTest implements Rebalancer.Host {
+    private static final int SET_COUNT = 3;
+    private static final long MARKER_EPOCH = 1 << 20;
+
+    private final Map<Integer, Set<Map<String, String>>> earlierStatesByShard = new HashMap<>();
+    private final List<StoreLayout> plans = new ArrayList<>();
+    private InMemoryShardStream store = new InMemoryShardStream(1, 96, SET_COUNT);
+    private RandomOperations operations = new RandomOperations(1, 1);
+    private Random random = new Random(1);
+    private Runnable onSleep = () -> {};
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seedCount", 25));
+    }
+
+    @Test
+    void movesTheFewestShardsAndSpreadsTheBusyOnes() throws Exception {
+        changeSets(Set.of(), Set.of(1, 2));
+        assertEquals(64, plans.get(0).moves().size());
+        List<Integer> busyShards = IntStream.range(1, 13).boxed().toList();
+        onSleep = () -> busyShards.forEach(shard -> IntStream.range(0, 30).forEach(unused -> writeShard(shard)));
+
+        StoreLayout layout = changeSets(Set.of(1, 2), Set.of());
+
+        assertEquals(64, plans.get(1).moves().size());
+        for (int index = 0; index < SET_COUNT; index++) {
+            assertEquals(32, layout.countShards(index));
+            assertEquals(4, Collections.frequency(busyShards.stream().map(layout::getGroup).toList(), index), 1);
+        }
+        assertEquals(new ShardLocation(0, 0), layout.getLocation(0));
+        changeSets(Set.of(1, 2), Set.of());
+        assertEquals(2, plans.size());
+    }
+
+    @Test
+    void copiesAgainAfterTheSourceHasDeletedItsCommits() throws Exception {
+        store = new InMemoryShardStream(1, SET_COUNT, SET_COUNT);
+        for (int count = 0; count < 300; count++) writeShard(1);
+        store.setInterceptor(() -> {
+            if (plans.size() != 1) return;
+            writeShard(1);
+            store.forgetReaders();
+            store.truncateLogs(0);
+        });
+
+        StoreLayout layout = changeSets(Set.of(), Set.of(1));
+
+        assertEquals(2, plans.size());
+        assertTrue(Seals.isDropped(store.getCopy(plans.get(0).moves().get(0).target()).getLease()));
+        assertEquals(store.locateShard(1), layout.getLocation(1));
+        assertTrue(earlierStatesByShard.get(1).contains(describeRows(layout.getLocation(1))));
+    }
+
+    @Test
+    void refusesAMoveOnceAShardHasUsedItsSlots() {
+        store = new InMemoryShardStream(1, 65_535, SET_COUNT);
+        IOException error = assertThrows(IOException.class, () -> changeSets(Set.of(), Set.of(1)));
+        assertTrue(error.getMessage().contains("has used all of its 1 slots"), error::toString);
+    }
+
+    /** A command stops at a random call, and then random sets return to random earlier states. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void repairGivesEachShardOneEarlierStateAndKeepsThoseOfIntactSets(long seed) throws Exception {
+        int shardCount = 6;
+        store = new InMemoryShardStream(seed, shardCount, SET_COUNT);
+        operations = new RandomOperations(seed, 1);
+        random = new Random(seed);
+        for (int count = 0; count < 200; count++) writeShard(random.nextInt(shardCount));
+        var remainingCalls = new AtomicInteger(random.nextInt(500));
+        store.setInterceptor(() -> {
+            writeShard(random.nextInt(shardCount));
+            if (remainingCalls.decrementAndGet() < 0) throw new InterruptedException();
+        });
+        // Set 1 is emptied and filled again, so that shards move in both directions and several times.
+        assertThrows(Exception.class, () -> {
+            changeSets(Set.of(), Set.of(1));
+            changeSets(Set.of(1), Set.of());
+            while (true) store.readLayout();
+        });
+        store.setInterceptor(() -> {});
+        List<ShardLocation> locations = IntStream.range(0, shardCount).mapToObj(store::locateShard).toList();
+        List<Map<String, String>> states = locations.stream().map(this::describeRows).toList();
+        Set<Integer> lostGroups = new HashSet<>(List.of(random.nextInt(SET_COUNT), random.nextInt(SET_COUNT)));
+        for (int group : lostGroups) store.rollBackGroup(group, random.nextInt(store.countEntries(group) + 1));
+
+        // A client starts with the latest layout that any set has.
+        List<StoreLayout> copies = new ArrayList<>(List.of(store.getLayout()));
+        for (int index = 0; index < SET_COUNT; index++) Optional.ofNullable(LayoutRow.findCopy(store, index)).ifPresent(copies::add);
+        store.adoptLayout(Collections.max(copies, Comparator.comparingLong(StoreLayout::version)));
+
+        LayoutRepair.Result result = new LayoutRepair(store, 9, MARKER_EPOCH).repairLayout();
+
+        StoreLayout layout = LayoutRow.readLayout(store);
+        assertEquals(List.of(), layout.moves());
+        for (int shard = 0; shard < shardCount; shard++) {
+            ShardLocation location = layout.getLocation(shard);
+            Map<String, String> rows = describeRows(location);
+            assertFalse(Seals.isSealed(store.getCopy(location).getLease()));
+            if (result.emptiedShards().contains(shard)) {
+                assertEquals(MARKER_EPOCH, store.getCopy(location).getLease().epoch());
+                assertTrue(lostGroups.contains(locations.get(shard).group()), "an intact shard was emptied");
+            } else if (!lostGroups.contains(location.group())) {
+                assertEquals(states.get(shard), rows);
+            } else {
+                assertTrue(rows.isEmpty() || earlierStatesByShard.get(shard).contains(rows), "a partial copy serves");
+                boolean wasUsed = !ShardImporter.isImporting(store.getCopy(locations.get(shard)).getLease());
+                assertTrue(lostGroups.contains(locations.get(shard).group()) || !wasUsed, "an intact shard was lost");
+            }
+        }
+        assertEquals(layout.locations(), new LayoutRepair(store, 10, MARKER_EPOCH).repairLayout().layout().locations());
+    }
+
+    private StoreLayout changeSets(Set<Integer> addedIds, Set<Integer> removedIndexes)
+            throws IOException, InterruptedException {
+        List<NewReplicaSet> addedSets = addedIds.stream()
+                .sorted()
+                .map(id -> new NewReplicaSet(id, List.of(), List.of()))
+                .toList();
+        var mover = new ShardMover(store, store, () -> random.nextLong(2, Long.MAX_VALUE));
+        return new Rebalancer(mover, this).changeSets(addedSets, removedIndexes);
+    }
+
+    private void writeShard(int shard) {
+        LeaseRecord lease = store.getShard(shard).getLease();
+        if (Seals.isFrozen(lease)) return;
+        store.write(
+                ShardImporter.isImporting(lease)
+                        ? new WriteOperation.AcquireLease(shard, 3, lease.epoch(), "broker", 0)
+                        : operations.createWrite(shard, lease));
+        earlierStatesByShard.computeIfAbsent(shard, unused -> new HashSet<>()).add(describeRows(store.locateShard(shard)));
+    }
+
+    private Map<String, String> describeRows(ShardLocation location) {
+        Map<String, String> rows = store.getCopy(location).describeRows();
+        rows.remove(HexFormat.of().formatHex(ImportProgress.createKey()));
+        return rows;
+    }
+
+    @Override
+    public void startMove(Runnable move) {
+        move.run();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        onSleep.run();
+    }
+
+    @Override
+    public void onPlanned(StoreLayout layout) {
+        plans.add(layout);
+    }
+
+    @Override
+    public void onProgress(StoreLayout layout) {}
+}

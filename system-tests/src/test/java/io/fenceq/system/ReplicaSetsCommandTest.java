@@ -1,0 +1,179 @@
+package io.fenceq.system;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fenceq.cli.backup.BlockingWriter;
+import io.fenceq.store.DataLossMarker;
+import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.StoreNode;
+import io.fenceq.store.raft.StoreNodeOptions;
+import io.fenceq.store.raft.client.RaftStoreClient;
+import io.fenceq.store.raft.client.StoreAdmin;
+import io.fenceq.transport.LoopbackPorts;
+import io.fenceq.transport.TransportSecurity;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** `store replica-sets` and the commands beside it, on sets of one node in this process. */
+@Timeout(300)
+@ExtendWith(NodeClassArchive.class)
+class ReplicaSetsCommandTest {
+    private static final int SHARD_COUNT = 8;
+    private static final long OWNER = 7;
+
+    /** No table of the brokers has this first byte, so a restore leaves the value unchanged. */
+    private static final byte[] KEY = {0x7f};
+
+    @TempDir
+    Path directory;
+
+    private final Map<String, StoreNode> nodesByAddress = new HashMap<>();
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stopNodes() {
+        nodesByAddress.values().forEach(StoreNode::close);
+        assertEquals(List.of(), fatalErrors);
+    }
+
+    @Test
+    void refusesSetsThatCannotJoinAndStopsAtAFullDisk() throws Exception {
+        String first = startSet(options -> options);
+        String used = startSet(options -> options);
+        writeRows(first, "first");
+        writeRows(used, "used");
+        assertFails("has been used by broker", changeSets(first, "--add=" + used));
+        assertFails("--shards 8 --groups 2", changeSets(first, "--add=" + startSet(options -> options.setGroupCount(1))));
+        assertFails("cannot be removed", changeSets(first, "--remove=0"));
+        assertRows(used, "used");
+
+        String full = startSet(options -> options.setDiskQuotaBytes(1));
+        assertFails("replica set 1 are nearly full", changeSets(first, "--add=" + full));
+        assertFails("belongs to another store", changeSets(used, "--add=" + full));
+        assertRows(first, "first");
+        changeSets(first, "--remove=1").assertSuccess("Replica set 1 has been removed");
+        assertRows(first, "first");
+    }
+
+    @Test
+    void backsUpAndRecoversAStoreWhoseShardsHaveMoved() throws Exception {
+        String first = startSet(options -> options);
+        writeRows(first, "old");
+        Path copy = directory.resolve("copy");
+        restartNode(first, () -> CommandOutcome.runProcess(new ProcessBuilder("cp", "-a", getPath(first).toString(), copy.toString())));
+        String second = startSet(options -> options);
+        changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
+        writeRows(second, "new");
+
+        String file = directory.resolve("backup").toString();
+        String restored = startSet(options -> options);
+        CommandOutcome.runCommand("backup", "create", "--store=" + first, file).assertSuccess("8 shards");
+        CommandOutcome.runCommand("backup", "restore", "--store=" + restored, file).assertSuccess("Restored");
+        assertRows(restored, "new");
+
+        // Set 0 returns to the time before it knew of set 1.
+        restartNode(first, () -> {
+            MoreFiles.deleteRecursively(getPath(first), RecursiveDeleteOption.ALLOW_INSECURE);
+            return Files.move(copy, getPath(first));
+        });
+        recoverSet(first, "--other-sets=" + second).assertSuccess("has recovered");
+        try (var writer = connectWriter(first)) {
+            assertEquals(4, writer.getLayout().countShards(1));
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                boolean isInFirstSet = writer.getLayout().getGroup(shard) < 2;
+                assertEquals((isInFirstSet ? "old" : "new") + shard, readRow(writer, shard));
+                assertEquals(isInFirstSet, DataLossMarker.isLastWrite(writer.readLease(shard)));
+            }
+        }
+    }
+
+    private static CommandOutcome changeSets(String address, String change) throws Exception {
+        return CommandOutcome.runCommand("store", "replica-sets", "--address=" + address, change);
+    }
+
+    private static CommandOutcome recoverSet(String address, String... options) throws Exception {
+        return CommandOutcome.runCommand(Stream.concat(
+                        Stream.of("store", "recover", "--address=" + address, "--accept-data-loss", "--outdated-copies"),
+                        Stream.of(options))
+                .toArray(String[]::new));
+    }
+
+    private static void assertFails(String expectedText, CommandOutcome outcome) {
+        assertTrue(outcome.exitStatus() != 0 && outcome.output().contains(expectedText), outcome.output());
+    }
+
+    private String startSet(UnaryOperator<StoreNodeOptions.Builder> configure) throws Exception {
+        String address = LoopbackPorts.reserveAddress();
+        startNode(address, configure);
+        new StoreAdmin(TransportSecurity.PLAINTEXT).initializeCluster(address, Duration.ofMinutes(1));
+        return address;
+    }
+
+    private void restartNode(String address, Callable<?> whileStopped) throws Exception {
+        nodesByAddress.remove(address).close();
+        whileStopped.call();
+        startNode(address, options -> options);
+    }
+
+    private void startNode(String address, UnaryOperator<StoreNodeOptions.Builder> configure) throws IOException {
+        StoreNodeOptions.Builder options = StoreNodeOptions.newBuilder(getPath(address), "node", Map.of("node", address))
+                .setShardCount(SHARD_COUNT)
+                .setGroupCount(2)
+                .setMemoryBudgetBytes(64 << 20);
+        nodesByAddress.put(address, StoreNode.start(configure.apply(options).build(), TransportSecurity.PLAINTEXT, fatalErrors::add));
+    }
+
+    private Path getPath(String address) {
+        return directory.resolve(address.replace(':', '-'));
+    }
+
+    private static BlockingWriter connectWriter(String address) throws Exception {
+        return new BlockingWriter(loop -> RaftStoreClient.connect(loop, TransportSecurity.PLAINTEXT, List.of(address), "test"));
+    }
+
+    private static void writeRows(String address, String prefix) throws Exception {
+        try (var writer = connectWriter(address)) {
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                var acquisition = new WriteOperation.AcquireLease(shard, OWNER, writer.readLease(shard).epoch(), "broker", 1);
+                LeaseRecord lease = writer.writeOperation(acquisition, WriteResult.Acquired.class).lease();
+                var rows = new Mutations.Builder();
+                rows.put(KEY, (prefix + shard).getBytes(StandardCharsets.UTF_8), Mutations.NEVER_EXPIRES);
+                writer.writeOperation(
+                        new WriteOperation.Commit(shard, OWNER, lease.epoch(), lease.lastSequence() + 1, 0, rows.build()),
+                        WriteResult.Committed.class);
+            }
+        }
+    }
+
+    private static void assertRows(String address, String prefix) throws Exception {
+        try (var writer = connectWriter(address)) {
+            for (int shard = 0; shard < SHARD_COUNT; shard++) assertEquals(prefix + shard, readRow(writer, shard));
+        }
+    }
+
+    private static String readRow(BlockingWriter writer, int shard) throws Exception {
+        byte[] value = writer.getSlotStore().readValue(writer.getLayout().getLocation(shard), writer.readLease(shard), KEY);
+        return new String(value, StandardCharsets.UTF_8);
+    }
+}

@@ -1,7 +1,5 @@
 package io.fenceq.simulation;
 
-import io.fenceq.simulation.workload.ScalingOperator;
-
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
@@ -11,6 +9,7 @@ import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.simulation.cluster.SimulatedCluster;
 import io.fenceq.simulation.runtime.Scheduler;
 import io.fenceq.simulation.workload.Profile;
+import io.fenceq.simulation.workload.ScalingOperator;
 import io.fenceq.simulation.workload.Workload;
 import java.io.PrintStream;
 import java.util.List;
@@ -59,7 +58,9 @@ public final class Simulation {
         return runSeed(
                 seed,
                 trace,
-                cluster -> seed % MOVE_INTERVAL_SEEDS == 0 ? new ScalingOperator(cluster, mover -> mover)::isFinished : () -> true);
+                cluster -> seed % MOVE_INTERVAL_SEEDS == 0
+                        ? new ScalingOperator(cluster, mover -> mover)::isFinished
+                        : () -> true);
     }
 
     /** {@code startClient} adds a client to the workload, and returns the test of whether that has finished. */

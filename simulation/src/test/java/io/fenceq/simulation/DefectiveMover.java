@@ -1,5 +1,6 @@
 package io.fenceq.simulation;
 
+import com.google.common.reflect.Reflection;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
@@ -17,13 +18,11 @@ import io.fenceq.store.stream.RowPage;
 import io.fenceq.store.stream.ShardImporter;
 import io.fenceq.store.stream.ShardStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-
-import com.google.common.reflect.Reflection;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
 
 /** Turns the product's mover into a wrong one, by changing its requests and their results. */
 final class DefectiveMover implements SlotStore {
@@ -74,7 +73,10 @@ final class DefectiveMover implements SlotStore {
                 Object result = method.invoke(stream, arguments);
                 if (!(result instanceof RowPage page)) return result;
                 var location = (ShardLocation) arguments[0];
-                RowPage later = stream.readRows(location, page.nextCursor(), stream.readEndPosition(location.group()).index());
+                RowPage later = stream.readRows(
+                        location,
+                        page.nextCursor(),
+                        stream.readEndPosition(location.group()).index());
                 return new RowPage(later.log(), later.lease(), page.rows(), page.nextCursor());
             } catch (InvocationTargetException e) {
                 throw e.getCause();
@@ -83,13 +85,15 @@ final class DefectiveMover implements SlotStore {
     }
 
     @Override
-    public List<WriteResult> write(int group, List<WriteOperation> operations) throws IOException, InterruptedException {
+    public List<WriteResult> write(int group, List<WriteOperation> operations)
+            throws IOException, InterruptedException {
         WriteOperation last = operations.isEmpty() ? null : operations.get(operations.size() - 1);
         if (last == null || last.shard() == LayoutRow.SLOT) return store.write(group, operations);
         var location = new ShardLocation(group, last.shard());
         // An unconditional application shows what kind of lease the operation asks for.
         LeaseRecord requested = last instanceof WriteOperation.AcquireLease acquire
-                ? LeaseRules.decideWrite(new LeaseRecord(acquire.expectedEpoch(), 0, 0, "", 0, 0, 0), last).lease()
+                ? LeaseRules.decideWrite(new LeaseRecord(acquire.expectedEpoch(), 0, 0, "", 0, 0, 0), last)
+                        .lease()
                 : LeaseRecord.INITIAL;
         if (Seals.findTarget(requested) != null) return sealSource(location, operations, requested);
         if (defect == Defect.NO_SEAL && sealsByLocation.containsKey(location))
@@ -109,7 +113,9 @@ final class DefectiveMover implements SlotStore {
         List<WriteResult> results = store.write(group, operations);
         if (results.get(0) instanceof WriteResult.Acquired acquired)
             tenureEpochsByLocation.put(location, acquired.lease().tenureEpoch());
-        if (defect == Defect.TAKE_USED_TARGET && operations.size() == 1 && results.get(0) instanceof WriteResult.Fenced fenced)
+        if (defect == Defect.TAKE_USED_TARGET
+                && operations.size() == 1
+                && results.get(0) instanceof WriteResult.Fenced fenced)
             return List.of(new WriteResult.Fenced(hideFinishedMove(location, fenced.lease())));
         return results;
     }
@@ -120,7 +126,9 @@ final class DefectiveMover implements SlotStore {
         if (defect == Defect.NO_SEAL) return List.of();
         List<WriteResult> results = store.write(source.group(), operations);
         if (defect == Defect.SEAL_ANY_EPOCH && results.get(results.size() - 1) instanceof WriteResult.Fenced fenced)
-            store.writeOperation(source.group(), Seals.createSeal(source.slot(), fenced.lease().epoch(), Seals.findTarget(seal)));
+            store.writeOperation(
+                    source.group(),
+                    Seals.createSeal(source.slot(), fenced.lease().epoch(), Seals.findTarget(seal)));
         return results;
     }
 
@@ -137,9 +145,12 @@ final class DefectiveMover implements SlotStore {
     private LeaseRecord hideFinishedMove(ShardLocation location, LeaseRecord lease) {
         boolean isHidden = store.getLayout().moves().stream()
                 .anyMatch(move -> !sealsByLocation.containsKey(move.source())
-                        && (move.target().equals(location) ? !Seals.isSealed(lease) : move.source().equals(location) && Seals.isSealed(lease) && !hasHiddenSeal()));
+                        && (move.target().equals(location)
+                                ? !Seals.isSealed(lease)
+                                : move.source().equals(location) && Seals.isSealed(lease) && !hasHiddenSeal()));
         return isHidden && lease.epoch() > 0
-                ? new LeaseRecord(lease.epoch(), lease.tenureEpoch(), 2, ShardImporter.OWNER_NAME, 0, lease.lastSequence(), 0)
+                ? new LeaseRecord(
+                        lease.epoch(), lease.tenureEpoch(), 2, ShardImporter.OWNER_NAME, 0, lease.lastSequence(), 0)
                 : lease;
     }
 

@@ -1,14 +1,12 @@
 package io.fenceq.simulation;
 
-import java.util.regex.Pattern;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.simulation.workload.ScalingOperator;
 import java.util.ArrayList;
 import java.util.List;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -46,7 +44,9 @@ class ShardMoveSimulationTest {
                     return () -> true;
                 });
             } catch (AssertionError failure) {
-                if (Pattern.compile(defect.expectedFailure).matcher(failure.getMessage()).find()) return;
+                if (Pattern.compile(defect.expectedFailure)
+                        .matcher(failure.getMessage())
+                        .find()) return;
             }
         }
         throw new AssertionError("no seed found a violation of " + defect);

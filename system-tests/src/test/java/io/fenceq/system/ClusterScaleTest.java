@@ -1,22 +1,22 @@
 package io.fenceq.system;
 
-import java.net.URI;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceq.cli.cluster.ExistingCluster;
 import io.fenceq.cli.cluster.LocalCluster;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.client.FenceqClient;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +43,8 @@ class ClusterScaleTest {
         runClusterCommand("scale", "--replica-sets=2", "--brokers=2").assertSuccess("Finished 512 of 512 moves");
         runClusterCommand("down").assertSuccess("Stopped 4 nodes");
         // The nodes get other ports.
-        runClusterCommand("up", "--stores=1", "--brokers=1", "--base-port=0", "--detach").assertSuccess("store-1");
+        runClusterCommand("up", "--stores=1", "--brokers=1", "--base-port=0", "--detach")
+                .assertSuccess("store-1");
         checkTasks(FormatFixture.QUEUE_PREFIXES.get(0), List.of(512, 512));
 
         runClusterCommand("scale", "--replica-sets=1").assertSuccess("Finished 512 of 512 moves");
@@ -53,21 +54,26 @@ class ClusterScaleTest {
     }
 
     private void checkTasks(String queuePrefix, List<Integer> shardCounts) throws Exception {
-        String address = ClusterFile.readFrom(directory).orElseThrow().nodes().get(0).httpAddress();
+        String address =
+                ClusterFile.readFrom(directory).orElseThrow().nodes().get(0).httpAddress();
         try (var client = FenceqClient.connect(address)) {
             FormatFixture.checkAndRunAllTasks(client, FIXTURE, directory, queuePrefix);
         }
-        JsonNode sets = new ObjectMapper().readTree(URI.create("http://" + address + "/v1/cluster").toURL()).get("replicaSets");
+        JsonNode sets = new ObjectMapper()
+                .readTree(URI.create("http://" + address + "/v1/cluster").toURL())
+                .get("replicaSets");
         assertEquals(shardCounts.size(), sets.size());
         for (int index = 0; index < sets.size(); index++) {
             assertEquals(index, sets.get(index).get("index").intValue());
-            assertEquals(shardCounts.get(index), sets.get(index).get("shardCount").intValue());
+            assertEquals(
+                    shardCounts.get(index), sets.get(index).get("shardCount").intValue());
         }
     }
 
     private CommandOutcome runClusterCommand(String... arguments) throws Exception {
-        return CommandOutcome.runCommand(Stream.of(Stream.of("cluster"), Stream.of(arguments), Stream.of("--data-dir=" + directory))
-                .flatMap(Function.identity())
-                .toArray(String[]::new));
+        return CommandOutcome.runCommand(
+                Stream.of(Stream.of("cluster"), Stream.of(arguments), Stream.of("--data-dir=" + directory))
+                        .flatMap(Function.identity())
+                        .toArray(String[]::new));
     }
 }

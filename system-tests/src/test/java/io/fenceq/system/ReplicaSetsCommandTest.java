@@ -1,5 +1,8 @@
 package io.fenceq.system;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceq.cli.backup.BlockingWriter;
@@ -26,11 +29,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,7 +64,8 @@ class ReplicaSetsCommandTest {
         writeRows(first, "first");
         writeRows(used, "used");
         assertFails("has been used by broker", changeSets(first, "--add=" + used));
-        assertFails("--shards 8 --groups 2", changeSets(first, "--add=" + startSet(options -> options.setGroupCount(1))));
+        assertFails(
+                "--shards 8 --groups 2", changeSets(first, "--add=" + startSet(options -> options.setGroupCount(1))));
         assertFails("cannot be removed", changeSets(first, "--remove=0"));
         assertRows(used, "used");
 
@@ -81,7 +82,10 @@ class ReplicaSetsCommandTest {
         String first = startSet(options -> options);
         writeRows(first, "old");
         Path copy = directory.resolve("copy");
-        restartNode(first, () -> CommandOutcome.runProcess(new ProcessBuilder("cp", "-a", getPath(first).toString(), copy.toString())));
+        restartNode(
+                first,
+                () -> CommandOutcome.runProcess(
+                        new ProcessBuilder("cp", "-a", getPath(first).toString(), copy.toString())));
         String second = startSet(options -> options);
         changeSets(first, "--add=" + second).assertSuccess("Finished 4 of 4 moves");
         writeRows(second, "new");
@@ -89,7 +93,8 @@ class ReplicaSetsCommandTest {
         String file = directory.resolve("backup").toString();
         String restored = startSet(options -> options);
         CommandOutcome.runCommand("backup", "create", "--store=" + first, file).assertSuccess("8 shards");
-        CommandOutcome.runCommand("backup", "restore", "--store=" + restored, file).assertSuccess("Restored");
+        CommandOutcome.runCommand("backup", "restore", "--store=" + restored, file)
+                .assertSuccess("Restored");
         assertRows(restored, "new");
 
         // Set 0 returns to the time before it knew of set 1.
@@ -114,7 +119,8 @@ class ReplicaSetsCommandTest {
 
     private static CommandOutcome recoverSet(String address, String... options) throws Exception {
         return CommandOutcome.runCommand(Stream.concat(
-                        Stream.of("store", "recover", "--address=" + address, "--accept-data-loss", "--outdated-copies"),
+                        Stream.of(
+                                "store", "recover", "--address=" + address, "--accept-data-loss", "--outdated-copies"),
                         Stream.of(options))
                 .toArray(String[]::new));
     }
@@ -137,11 +143,14 @@ class ReplicaSetsCommandTest {
     }
 
     private void startNode(String address, UnaryOperator<StoreNodeOptions.Builder> configure) throws IOException {
-        StoreNodeOptions.Builder options = StoreNodeOptions.newBuilder(getPath(address), "node", Map.of("node", address))
+        StoreNodeOptions.Builder options = StoreNodeOptions.newBuilder(
+                        getPath(address), "node", Map.of("node", address))
                 .setShardCount(SHARD_COUNT)
                 .setGroupCount(2)
                 .setMemoryBudgetBytes(64 << 20);
-        nodesByAddress.put(address, StoreNode.start(configure.apply(options).build(), TransportSecurity.PLAINTEXT, fatalErrors::add));
+        nodesByAddress.put(
+                address,
+                StoreNode.start(configure.apply(options).build(), TransportSecurity.PLAINTEXT, fatalErrors::add));
     }
 
     private Path getPath(String address) {
@@ -149,18 +158,22 @@ class ReplicaSetsCommandTest {
     }
 
     private static BlockingWriter connectWriter(String address) throws Exception {
-        return new BlockingWriter(loop -> RaftStoreClient.connect(loop, TransportSecurity.PLAINTEXT, List.of(address), "test"));
+        return new BlockingWriter(
+                loop -> RaftStoreClient.connect(loop, TransportSecurity.PLAINTEXT, List.of(address), "test"));
     }
 
     private static void writeRows(String address, String prefix) throws Exception {
         try (var writer = connectWriter(address)) {
             for (int shard = 0; shard < SHARD_COUNT; shard++) {
-                var acquisition = new WriteOperation.AcquireLease(shard, OWNER, writer.readLease(shard).epoch(), "broker", 1);
-                LeaseRecord lease = writer.writeOperation(acquisition, WriteResult.Acquired.class).lease();
+                var acquisition = new WriteOperation.AcquireLease(
+                        shard, OWNER, writer.readLease(shard).epoch(), "broker", 1);
+                LeaseRecord lease = writer.writeOperation(acquisition, WriteResult.Acquired.class)
+                        .lease();
                 var rows = new Mutations.Builder();
                 rows.put(KEY, (prefix + shard).getBytes(StandardCharsets.UTF_8), Mutations.NEVER_EXPIRES);
                 writer.writeOperation(
-                        new WriteOperation.Commit(shard, OWNER, lease.epoch(), lease.lastSequence() + 1, 0, rows.build()),
+                        new WriteOperation.Commit(
+                                shard, OWNER, lease.epoch(), lease.lastSequence() + 1, 0, rows.build()),
                         WriteResult.Committed.class);
             }
         }
@@ -173,7 +186,8 @@ class ReplicaSetsCommandTest {
     }
 
     private static String readRow(BlockingWriter writer, int shard) throws Exception {
-        byte[] value = writer.getSlotStore().readValue(writer.getLayout().getLocation(shard), writer.readLease(shard), KEY);
+        byte[] value =
+                writer.getSlotStore().readValue(writer.getLayout().getLocation(shard), writer.readLease(shard), KEY);
         return new String(value, StandardCharsets.UTF_8);
     }
 }

@@ -1,12 +1,11 @@
 package io.fenceq.cli.backup;
 
-import io.fenceq.store.Seals;
-
 import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.io.IOException;
@@ -68,7 +67,8 @@ final class SourceSeal {
 
     private void recordConflict(int shard, LeaseRecord lease) throws IOException {
         if (Seals.isSealed(lease))
-            throw new IOException("shard " + shard + " has just moved; finish `store replica-sets`, and repeat this command");
+            throw new IOException(
+                    "shard " + shard + " has just moved; finish `store replica-sets`, and repeat this command");
         epochsByShard.put(shard, lease.epoch());
     }
 

@@ -1,27 +1,23 @@
 package io.fenceq.cli.backup;
 
-import io.fenceq.store.LayoutRow;
-import io.fenceq.store.LeaseRecord;
-import io.fenceq.store.Seals;
-import io.fenceq.store.ShardLocation;
-import io.fenceq.store.ShardMove;
-import io.fenceq.store.move.ShardMover;
-import io.fenceq.store.stream.ImportProgress;
-import io.fenceq.store.stream.ShardImporter;
-import java.util.HexFormat;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.Seals;
+import io.fenceq.store.ShardLocation;
+import io.fenceq.store.ShardMove;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.memory.InMemoryShardStream;
-import io.fenceq.store.testing.RandomOperations;
 import io.fenceq.store.memory.ShardModel;
+import io.fenceq.store.move.ShardMover;
+import io.fenceq.store.stream.ImportProgress;
+import io.fenceq.store.stream.ShardImporter;
+import io.fenceq.store.testing.RandomOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,10 +26,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +126,8 @@ final class ContinuousBackupTest {
             if (random.nextInt(25) == 0) runUnlessActive(isMoving, this::moveRandomShard);
             if (random.nextInt(5) == 0) runUnlessActive(isFollowing, this::runFollowerStep);
         });
-        while (statesByCutEnd.size() < 30 || source.locateShard(0).slot() < 4 * SHARD_COUNT) runUnlessActive(isFollowing, this::runFollowerStep);
+        while (statesByCutEnd.size() < 30 || source.locateShard(0).slot() < 4 * SHARD_COUNT)
+            runUnlessActive(isFollowing, this::runFollowerStep);
 
         assertTrue(reports.stream().noneMatch(report -> report.startsWith("Gap: ")), reports::toString);
         for (var state : statesByCutEnd.entrySet()) assertEquals(state.getValue(), restoreState(state.getKey()));

@@ -81,8 +81,7 @@ public final class Checkers {
     /** Returns an instance that checks only the rules of streams, and whose state stays empty. */
     public static Checkers createEmpty(Scheduler scheduler, SimulatedStore store) {
         return new Checkers(
-                scheduler,
-                new CommittedState(store::getLease, store.getLayout().getShardCount()));
+                scheduler, new CommittedState(store::getLease, store.getLayout().getShardCount()));
     }
 
     public void setClocksAccurate(boolean areClocksAccurate) {

@@ -1,8 +1,5 @@
 package io.fenceq.simulation.check;
 
-import io.fenceq.store.LeaseRecord;
-import java.util.function.IntFunction;
-
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -32,9 +29,9 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.store.memory.InMemoryState;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -46,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

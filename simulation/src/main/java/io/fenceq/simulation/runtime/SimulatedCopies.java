@@ -1,7 +1,8 @@
 package io.fenceq.simulation.runtime;
 
-import com.google.common.collect.Maps;
+import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
@@ -10,11 +11,11 @@ import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.store.memory.InMemoryShardStream;
+import io.fenceq.store.memory.ShardModel;
 import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
 import io.fenceq.store.stream.ShardStream;
-import io.fenceq.store.memory.InMemoryShardStream;
-import io.fenceq.store.memory.ShardModel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * The slots of a {@link SimulatedStore} whose shards move: the logs from which they are copied, and the invariants of a move. A removed
@@ -66,7 +66,8 @@ public final class SimulatedCopies {
         Map<Integer, LeaseRecord> leasesBySlot = new HashMap<>();
         for (WriteOperation operation : operations) {
             var location = new ShardLocation(storedGroup, operation.shard());
-            LeaseRecord lease = leasesBySlot.getOrDefault(location.slot(), logs.getCopy(location).getLease());
+            LeaseRecord lease = leasesBySlot.getOrDefault(
+                    location.slot(), logs.getCopy(location).getLease());
             LeaseRecord next = LeaseRules.decideWrite(lease, operation).lease();
             leasesBySlot.put(location.slot(), next);
             checkState(

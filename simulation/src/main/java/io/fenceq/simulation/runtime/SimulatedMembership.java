@@ -1,9 +1,8 @@
 package io.fenceq.simulation.runtime;
 
-import io.fenceq.store.StoreLayout;
-
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
+import io.fenceq.store.StoreLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,19 +1,16 @@
 package io.fenceq.simulation.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.store.LayoutCodec;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
-import io.fenceq.store.ShardLocation;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.ShardLocation;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
@@ -28,10 +25,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store with every behavior that {@link Store} permits: writes are reordered, duplicated, dropped or applied long after
@@ -93,7 +92,8 @@ public final class SimulatedStore {
     /** Requires the history. */
     public SimulatedCopies enableMoves() {
         copies = new SimulatedCopies(initialLayout, scheduler.getRandom().nextInt(1, 1_000_000));
-        for (WriteOperation write : appliedWrites) copies.applyRequest(initialLayout.getGroup(write.shard()), List.of(write));
+        for (WriteOperation write : appliedWrites)
+            copies.applyRequest(initialLayout.getGroup(write.shard()), List.of(write));
         return copies;
     }
 
@@ -201,8 +201,10 @@ public final class SimulatedStore {
     }
 
     private void publishLayout() {
-        var get = new ReadOperation.Get(toStateKey(0, LayoutRow.SLOT), Long.MAX_VALUE, 0, List.of(LayoutRow.createKey()));
-        byte[] value = ((ReadResult.Values) requireNonNull(leader.read(get))).values().get(0);
+        var get =
+                new ReadOperation.Get(toStateKey(0, LayoutRow.SLOT), Long.MAX_VALUE, 0, List.of(LayoutRow.createKey()));
+        byte[] value =
+                ((ReadResult.Values) requireNonNull(leader.read(get))).values().get(0);
         membership.setLayout(LayoutCodec.decode(requireNonNull(value)));
     }
 
@@ -318,7 +320,8 @@ public final class SimulatedStore {
             send(group, drawReadDelayNanos(), () -> {
                 boolean isFollower = hasHistory && scheduler.getRandom().nextBoolean();
                 List<ReadResult> results = operations.stream()
-                        .map(operation -> serveRead(operation.withSlot(toStateKey(storedGroup, operation.shard())), isFollower))
+                        .map(operation ->
+                                serveRead(operation.withSlot(toStateKey(storedGroup, operation.shard())), isFollower))
                         .toList();
                 Runnable delivery = () -> reply(drawReadDelayNanos(), () -> once.accept(results));
                 if (!readResultInterceptor.hold(node.getName(), operations, delivery)) delivery.run();
@@ -330,7 +333,11 @@ public final class SimulatedStore {
         }
 
         private void checkGroup(int group, int shard) {
-            checkArgument(shard >= layout.getShardCount() || initialLayout.getGroup(shard) == group, "shard %s is not in group %s", shard, group);
+            checkArgument(
+                    shard >= layout.getShardCount() || initialLayout.getGroup(shard) == group,
+                    "shard %s is not in group %s",
+                    shard,
+                    group);
         }
 
         @Override

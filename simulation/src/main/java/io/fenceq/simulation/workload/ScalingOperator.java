@@ -55,7 +55,8 @@ public final class ScalingOperator {
             boolean isLast = --remainingChangeCount == 0;
             Node node = startCommand(isRemoval ? last.id() : setId, isRemoval, isLast);
             if (isLast) return;
-            scheduler.schedule(scheduler.drawNanos(10 * Scheduler.MILLI, 3 * Scheduler.SECOND), () -> disturbCommand(node));
+            scheduler.schedule(
+                    scheduler.drawNanos(10 * Scheduler.MILLI, 3 * Scheduler.SECOND), () -> disturbCommand(node));
             scheduleChange();
         });
     }
@@ -74,11 +75,13 @@ public final class ScalingOperator {
     private Node startCommand(long setId, boolean isRemoval, boolean isLast) {
         var node = new Node(scheduler, "command-" + commandCount++);
         var command = new SimulatedCommand(cluster, copies, node);
-        ShardMover mover = new ShardMover(command, command, () -> scheduler.getRandom().nextLong(2, Long.MAX_VALUE));
+        ShardMover mover =
+                new ShardMover(command, command, () -> scheduler.getRandom().nextLong(2, Long.MAX_VALUE));
         runningCount++;
         node.addExitListener(() -> runningCount--);
         command.threads.startThread(() -> {
-            boolean isSuccess = runCommand(new Rebalancer(changeMover.apply(mover), command), command, setId, isRemoval);
+            boolean isSuccess =
+                    runCommand(new Rebalancer(changeMover.apply(mover), command), command, setId, isRemoval);
             scheduler.schedule(0, node::kill);
             if (isLast) scheduler.schedule(100 * Scheduler.MILLI, () -> finishOrRepeat(setId, isRemoval, isSuccess));
         });

@@ -54,7 +54,8 @@ final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host 
     }
 
     @Override
-    public List<WriteResult> write(int group, List<WriteOperation> operations) throws IOException, InterruptedException {
+    public List<WriteResult> write(int group, List<WriteOperation> operations)
+            throws IOException, InterruptedException {
         // A late seal or change of the layout lets brokers and other commands act first.
         if (operations.size() == 2 && scheduler.drawChance(LATE_WRITE_RATE))
             threads.sleep(scheduler.drawNanos(300 * Scheduler.MILLI, 2 * Scheduler.SECOND));
@@ -139,7 +140,8 @@ final class SimulatedCommand implements SlotStore, ShardStream, Rebalancer.Host 
     }
 
     private void waitForRoundTrip() throws InterruptedException {
-        threads.sleep(scheduler.drawNanos(Scheduler.MILLI / 10, (scheduler.drawChance(0.05) ? 200 : 1) * Scheduler.MILLI));
+        threads.sleep(
+                scheduler.drawNanos(Scheduler.MILLI / 10, (scheduler.drawChance(0.05) ? 200 : 1) * Scheduler.MILLI));
     }
 
     private <R> List<R> repeatRequest(int group, Consumer<Consumer<List<R>>> sendRequest, R indefiniteResult)

@@ -1,7 +1,9 @@
 package io.fenceq.store.testing;
 
-import java.util.Comparator;
-import java.util.Optional;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
@@ -20,21 +22,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -67,7 +66,11 @@ final class RebalancerTest implements Rebalancer.Host {
         assertEquals(64, plans.get(1).moves().size());
         for (int index = 0; index < SET_COUNT; index++) {
             assertEquals(32, layout.countShards(index));
-            assertEquals(4, Collections.frequency(busyShards.stream().map(layout::getGroup).toList(), index), 1);
+            assertEquals(
+                    4,
+                    Collections.frequency(
+                            busyShards.stream().map(layout::getGroup).toList(), index),
+                    1);
         }
         assertEquals(new ShardLocation(0, 0), layout.getLocation(0));
         changeSets(Set.of(1, 2), Set.of());
@@ -88,7 +91,8 @@ final class RebalancerTest implements Rebalancer.Host {
         StoreLayout layout = changeSets(Set.of(), Set.of(1));
 
         assertEquals(2, plans.size());
-        assertTrue(Seals.isDropped(store.getCopy(plans.get(0).moves().get(0).target()).getLease()));
+        assertTrue(Seals.isDropped(
+                store.getCopy(plans.get(0).moves().get(0).target()).getLease()));
         assertEquals(store.locateShard(1), layout.getLocation(1));
         assertTrue(earlierStatesByShard.get(1).contains(describeRows(layout.getLocation(1))));
     }
@@ -121,14 +125,22 @@ final class RebalancerTest implements Rebalancer.Host {
             while (true) store.readLayout();
         });
         store.setInterceptor(() -> {});
-        List<ShardLocation> locations = IntStream.range(0, shardCount).mapToObj(store::locateShard).toList();
-        List<Map<String, String>> states = locations.stream().map(this::describeRows).toList();
+        List<ShardLocation> locations =
+                IntStream.range(0, shardCount).mapToObj(store::locateShard).toList();
+        List<Map<String, String>> states =
+                locations.stream().map(this::describeRows).toList();
+        // Until a broker has used a copy, all confirmed commits are those of its source.
+        List<Boolean> wereUsed = locations.stream()
+                .map(location ->
+                        !ShardImporter.isImporting(store.getCopy(location).getLease()))
+                .toList();
         Set<Integer> lostGroups = new HashSet<>(List.of(random.nextInt(SET_COUNT), random.nextInt(SET_COUNT)));
         for (int group : lostGroups) store.rollBackGroup(group, random.nextInt(store.countEntries(group) + 1));
 
         // A client starts with the latest layout that any set has.
         List<StoreLayout> copies = new ArrayList<>(List.of(store.getLayout()));
-        for (int index = 0; index < SET_COUNT; index++) Optional.ofNullable(LayoutRow.findCopy(store, index)).ifPresent(copies::add);
+        for (int index = 0; index < SET_COUNT; index++)
+            Optional.ofNullable(LayoutRow.findCopy(store, index)).ifPresent(copies::add);
         store.adoptLayout(Collections.max(copies, Comparator.comparingLong(StoreLayout::version)));
 
         LayoutRepair.Result result = new LayoutRepair(store, 9, MARKER_EPOCH).repairLayout();
@@ -139,18 +151,22 @@ final class RebalancerTest implements Rebalancer.Host {
             ShardLocation location = layout.getLocation(shard);
             Map<String, String> rows = describeRows(location);
             assertFalse(Seals.isSealed(store.getCopy(location).getLease()));
+            if (wereUsed.get(shard) && !lostGroups.contains(locations.get(shard).group()))
+                assertEquals(locations.get(shard), location);
             if (result.emptiedShards().contains(shard)) {
                 assertEquals(MARKER_EPOCH, store.getCopy(location).getLease().epoch());
-                assertTrue(lostGroups.contains(locations.get(shard).group()), "an intact shard was emptied");
             } else if (!lostGroups.contains(location.group())) {
                 assertEquals(states.get(shard), rows);
             } else {
                 assertTrue(rows.isEmpty() || earlierStatesByShard.get(shard).contains(rows), "a partial copy serves");
-                boolean wasUsed = !ShardImporter.isImporting(store.getCopy(locations.get(shard)).getLease());
-                assertTrue(lostGroups.contains(locations.get(shard).group()) || !wasUsed, "an intact shard was lost");
             }
         }
-        assertEquals(layout.locations(), new LayoutRepair(store, 10, MARKER_EPOCH).repairLayout().layout().locations());
+        assertEquals(
+                layout.locations(),
+                new LayoutRepair(store, 10, MARKER_EPOCH)
+                        .repairLayout()
+                        .layout()
+                        .locations());
     }
 
     private StoreLayout changeSets(Set<Integer> addedIds, Set<Integer> removedIndexes)
@@ -170,7 +186,9 @@ final class RebalancerTest implements Rebalancer.Host {
                 ShardImporter.isImporting(lease)
                         ? new WriteOperation.AcquireLease(shard, 3, lease.epoch(), "broker", 0)
                         : operations.createWrite(shard, lease));
-        earlierStatesByShard.computeIfAbsent(shard, unused -> new HashSet<>()).add(describeRows(store.locateShard(shard)));
+        earlierStatesByShard
+                .computeIfAbsent(shard, unused -> new HashSet<>())
+                .add(describeRows(store.locateShard(shard)));
     }
 
     private Map<String, String> describeRows(ShardLocation location) {

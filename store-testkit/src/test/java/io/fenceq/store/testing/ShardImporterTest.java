@@ -1,7 +1,5 @@
 package io.fenceq.store.testing;
 
-import io.fenceq.store.memory.ShardModel;
-import io.fenceq.store.memory.InMemoryShardStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -15,7 +13,9 @@ import io.fenceq.store.ReadResult;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.memory.InMemoryShardStream;
 import io.fenceq.store.memory.InMemoryState;
+import io.fenceq.store.memory.ShardModel;
 import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ImportProgress.Phase;
 import io.fenceq.store.stream.ShardImporter;

@@ -49,7 +49,8 @@ final class ChaosCluster implements AutoCloseable {
     private final @Nullable ChaosDatabase database;
 
     /** With a {@code database}, which the caller closes, the cluster has no store nodes. */
-    ChaosCluster(double storeTimeoutRate, @Nullable ChaosDatabase database, int replicaSetCount) throws IOException, InterruptedException {
+    ChaosCluster(double storeTimeoutRate, @Nullable ChaosDatabase database, int replicaSetCount)
+            throws IOException, InterruptedException {
         this.database = database;
         try {
             temporary = TemporaryCluster.start(
@@ -181,8 +182,7 @@ final class ChaosCluster implements AutoCloseable {
             targets.add(
                     new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(requireNonNull(store.address()), timeout));
         }
-        String address =
-                requireNonNull(node.address());
+        String address = requireNonNull(node.address());
         while (true) {
             NodeStatus status = new StoreAdmin(TransportSecurity.PLAINTEXT).getStatus(address, timeout);
             if (targets.stream().allMatch(target -> hasCaughtUp(status, target))) {

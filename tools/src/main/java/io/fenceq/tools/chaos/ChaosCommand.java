@@ -17,7 +17,6 @@ import io.fenceq.verification.load.RunOptions;
 import io.fenceq.verification.report.RunResult;
 import io.fenceq.verification.workload.Workload;
 import io.fenceq.verification.workload.WorkloadReader;
-import java.util.concurrent.locks.ReentrantLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -97,7 +97,10 @@ public final class ChaosCommand implements Callable<Integer> {
         for (FaultType type : faultTypes)
             checkArgument(supportsFault(type), "the fault %s does not apply to this store or to --soak", type);
         try (var database = usesPostgres ? new ChaosDatabase() : null;
-                var chaosCluster = new ChaosCluster(FaultInjector.STORE_TIMEOUT_RATES.get(0), database, isSelected(FaultType.MOVE_SHARDS) ? 2 : 1)) {
+                var chaosCluster = new ChaosCluster(
+                        FaultInjector.STORE_TIMEOUT_RATES.get(0),
+                        database,
+                        isSelected(FaultType.MOVE_SHARDS) ? 2 : 1)) {
             TemporaryCluster temporary = chaosCluster.getTemporaryCluster();
             report.printLine("Seed " + seed + "; the cluster's logs are in " + temporary.getDirectory());
             RunResult result = runWithFaults(workload, chaosCluster);
@@ -119,15 +122,24 @@ public final class ChaosCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         LocalCluster cluster = chaosCluster.getTemporaryCluster().getCluster();
         try (var run = LoadRun.start(
-                workload,
-                RunOptions.of(
-                        chaosCluster.getClientAddresses(), cluster.getHttpAddresses(), seed, report::printLine));
+                        workload,
+                        RunOptions.of(
+                                chaosCluster.getClientAddresses(),
+                                cluster.getHttpAddresses(),
+                                seed,
+                                report::printLine));
                 var moves = new MoveInjector(chaosCluster.getTemporaryCluster(), run)) {
             Thread.sleep(TimeUnit.SECONDS.toMillis(workload.warmupSeconds()));
             long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(workload.measuredSeconds());
             var injector = new FaultInjector(chaosCluster, run, isSoak ? SOAK_SPARED_NODES : List.of());
             List<Thread> threads = Arrays.stream(FaultType.Layer.values())
-                    .map(layer -> new Thread(() -> injectFaults(layer, layer == FaultType.Layer.REPLICA_SETS ? moves::injectFault : injector::injectFault, cluster, endNanos), "chaos-" + layer))
+                    .map(layer -> new Thread(
+                            () -> injectFaults(
+                                    layer,
+                                    layer == FaultType.Layer.REPLICA_SETS ? moves::injectFault : injector::injectFault,
+                                    cluster,
+                                    endNanos),
+                            "chaos-" + layer))
                     .toList();
             threads.forEach(Thread::start);
             for (Thread thread : threads) {

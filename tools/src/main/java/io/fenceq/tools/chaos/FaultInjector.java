@@ -67,10 +67,13 @@ final class FaultInjector {
         var random = new SplittableRandom(fault.seed());
         String broker = brokers.get(random.nextInt(brokers.size()));
         // A fault of the store affects one replica set.
-        int setIndex = Math.floorMod(fault.seed(), Math.max(1, temporary.listReplicaSets().size()));
+        int setIndex = Math.floorMod(
+                fault.seed(), Math.max(1, temporary.listReplicaSets().size()));
         List<String> replicas = chaosCluster.getDatabase() != null
                 ? stores
-                : temporary.listReplicaSets().get(setIndex).stream().map(ClusterNode::name).toList();
+                : temporary.listReplicaSets().get(setIndex).stream()
+                        .map(ClusterNode::name)
+                        .toList();
         String store = replicas.get(random.nextInt(replicas.size()));
         String killableBroker = replaceSparedNode(broker, brokers);
         String killableStore = replaceSparedNode(store, stores);
@@ -103,7 +106,8 @@ final class FaultInjector {
                 killNodes(List.of(replaceSparedNode(temporary.findStoreLeaderName(setIndex), stores)), millis);
             case PAUSE_STORE_LEADER -> pauseNode(temporary.findStoreLeaderName(setIndex), millis);
             case SLOW_STORE_LEADER -> slowNode(temporary.findStoreLeaderName(setIndex), random.nextBoolean(), millis);
-            case ISOLATE_STORE_LEADER -> cutNode(temporary.findStoreLeaderName(setIndex), stores, Direction.BOTH, millis);
+            case ISOLATE_STORE_LEADER ->
+                cutNode(temporary.findStoreLeaderName(setIndex), stores, Direction.BOTH, millis);
             case CUT_STORE_ONE_WAY -> cutNode(store, allNodes, oneWay, millis);
             case SLOW_DISKS -> slowDisks(excludeNode(replicas, store), random, millis);
             case FULL_DISK -> fillDisk(killableStore, millis);

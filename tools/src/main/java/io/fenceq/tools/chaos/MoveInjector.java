@@ -1,7 +1,10 @@
 package io.fenceq.tools.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceq.cli.cluster.files.ClusterNode;
 import io.fenceq.tools.run.TemporaryCluster;
+import io.fenceq.verification.chaos.FaultSchedule.Fault;
 import io.fenceq.verification.load.LoadRun;
 import java.io.File;
 import java.io.IOException;
@@ -10,9 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
-
-import io.fenceq.verification.chaos.FaultSchedule.Fault;
 
 /**
  * Removes the second replica set and adds it again, with processes of `store replica-sets`. The load does not count a move as a fault, so
@@ -62,7 +62,8 @@ final class MoveInjector implements AutoCloseable {
 
     private Process startCommand() throws IOException {
         ClusterNode broker = temporary.getCluster().getBrokers().get(0);
-        String secondAddress = requireNonNull(temporary.listReplicaSets().get(1).get(0).address());
+        String secondAddress =
+                requireNonNull(temporary.listReplicaSets().get(1).get(0).address());
         String change = isRemoving ? "--remove=1" : "--add=" + secondAddress;
         List<String> command =
                 new ArrayList<>(broker.command().subList(0, broker.command().indexOf(ClusterNode.MAIN_CLASS) + 1));

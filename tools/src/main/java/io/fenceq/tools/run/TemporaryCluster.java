@@ -64,7 +64,8 @@ public final class TemporaryCluster implements AutoCloseable {
                 0,
                 storeTimeoutRate,
                 storeTimeoutMillis,
-                databaseUrl, replicaSetCount);
+                databaseUrl,
+                replicaSetCount);
         // If the start fails, the directory stays, because the error message refers to its logs.
         LocalCluster cluster = LocalCluster.start(options, node -> configureNode.apply(addGroups(node)));
         synchronized (temporary) {
@@ -102,8 +103,8 @@ public final class TemporaryCluster implements AutoCloseable {
     /** Throws unless all replicas of each set's first Raft group have the same state at one log index. */
     public void checkReplicasAgree() throws IOException, InterruptedException {
         for (List<ClusterNode> stores : listReplicaSets()) {
-            ChecksumReport report =
-                    new StoreAdmin(TransportSecurity.PLAINTEXT).compareChecksums(listAddresses(stores), 0, STORE_TIMEOUT);
+            ChecksumReport report = new StoreAdmin(TransportSecurity.PLAINTEXT)
+                    .compareChecksums(listAddresses(stores), 0, STORE_TIMEOUT);
             if (report.hasMismatch() || report.checksumByNode().size() < NODE_COUNT_PER_ROLE) {
                 throw new IOException(
                         "expected " + NODE_COUNT_PER_ROLE + " replicas with equal checksums, but got " + report);
@@ -112,7 +113,9 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     private static List<String> listAddresses(List<ClusterNode> stores) {
-        return stores.stream().map(store -> Objects.requireNonNull(store.address())).toList();
+        return stores.stream()
+                .map(store -> Objects.requireNonNull(store.address()))
+                .toList();
     }
 
     /** Keeps the logs and data for a post-mortem. */

@@ -1,13 +1,12 @@
 package io.fenceq.store.raft.server;
 
-import com.google.protobuf.ByteString;
-
 import static io.fenceq.store.raft.consensus.AdaptiveTimeout.MIN_HOLD_MILLIS;
 import static io.fenceq.store.raft.rpc.Heartbeat.SILENCE_TIMEOUT_MILLIS;
 import static io.fenceq.store.raft.server.MemberRegistry.SHORT_TIMEOUT_MILLIS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.store.Member;
 import io.fenceq.store.MembershipView;
 import io.fenceq.store.raft.rpc.Heartbeat;
@@ -59,7 +58,9 @@ class MembershipServiceTest {
         advanceTime(HEARTBEAT_INTERVAL_MILLIS, first, second);
         assertEquals(layout, second.updates.get(0).layout());
         assertEquals(ByteString.EMPTY, first.getLastUpdate().layout());
-        assertEquals(Members.computeDigest(first.member) + ViewUpdate.computeDigest(layout), first.getLastUpdate().baseDigest());
+        assertEquals(
+                Members.computeDigest(first.member) + ViewUpdate.computeDigest(layout),
+                first.getLastUpdate().baseDigest());
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.fenceq.store.raft.state;
 
+import static io.fenceq.store.testing.BlockingStore.retryUntil;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
 import com.google.common.collect.Streams;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -16,12 +20,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static io.fenceq.store.testing.BlockingStore.retryUntil;
 
 final class DroppedSlotTest {
     private static final int ROW_COUNT = 2_000;
@@ -48,7 +48,8 @@ final class DroppedSlotTest {
             replica.flushState();
             long segmentBytes = measureSegmentBytes(directory);
 
-            replica.applyEntry(List.of(Seals.createSeal(DROPPED_SLOT, 1, new ShardLocation(1, 9)), Seals.createDrop(DROPPED_SLOT, 2)));
+            replica.applyEntry(List.of(
+                    Seals.createSeal(DROPPED_SLOT, 1, new ShardLocation(1, 9)), Seals.createDrop(DROPPED_SLOT, 2)));
             replica.flushState();
 
             retryUntil(() -> replica.getStatistic("swept_rows_total"), count -> count == ROW_COUNT);
@@ -61,7 +62,9 @@ final class DroppedSlotTest {
                     byteCount -> byteCount < segmentBytes / 4);
             replica.restart();
             assertEquals(ReadResult.FENCED, replica.getMachine().read(createGet(DROPPED_SLOT)));
-            assertFalse(((ReadResult.Values) replica.getMachine().read(createGet(KEPT_SLOT))).values().contains(null));
+            assertFalse(((ReadResult.Values) replica.getMachine().read(createGet(KEPT_SLOT)))
+                    .values()
+                    .contains(null));
         }
     }
 
@@ -74,7 +77,10 @@ final class DroppedSlotTest {
     }
 
     private static byte[] createKey(int table, int row) {
-        return ByteBuffer.allocate(1 + Integer.BYTES).put((byte) table).putInt(row).array();
+        return ByteBuffer.allocate(1 + Integer.BYTES)
+                .put((byte) table)
+                .putInt(row)
+                .array();
     }
 
     private static long measureSegmentBytes(Path directory) {

@@ -1,11 +1,10 @@
 package io.fenceq.store.raft.state.archive;
 
-import java.util.BitSet;
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -121,7 +120,10 @@ public final class ArchiveMaintenance {
         replaceFiles(
                 inputs,
                 List.of(FileMerger.mergeSegments(
-                        inputs, omittedShards, archive.createPath(Segment.EXTENSION), new Pacer(SEGMENT_PAUSE_FACTOR))));
+                        inputs,
+                        omittedShards,
+                        archive.createPath(Segment.EXTENSION),
+                        new Pacer(SEGMENT_PAUSE_FACTOR))));
     }
 
     private void mergeRuns(List<IndexRun> inputs, ArchiveView view) throws IOException {

@@ -1,16 +1,15 @@
 package io.fenceq.store.raft.state.archive;
 
-import java.util.BitSet;
-
-import com.google.common.primitives.Chars;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closer;
+import com.google.common.primitives.Chars;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,8 @@ final class FileMerger {
     private FileMerger() {}
 
     /** {@code inputs} are adjacent in the order of their IDs. */
-    static Segment mergeSegments(List<Segment> inputs, BitSet omittedShards, Path path, Runnable afterStep) throws IOException {
+    static Segment mergeSegments(List<Segment> inputs, BitSet omittedShards, Path path, Runnable afterStep)
+            throws IOException {
         Segment.Origin first = inputs.get(0).origin;
         long lastId = inputs.get(inputs.size() - 1).origin.lastId();
         var origin = new Segment.Origin(first.firstId(), lastId, first.mergeCount() + 1, first.startWallMillis());
@@ -37,7 +37,8 @@ final class FileMerger {
                 cursors.add(new SegmentCursor(input, readers.register(new ReadAhead(input)), SegmentCursor.NO_BOUND));
             for (var rows = new ArchiveCursor(cursors, new byte[0], Runnable::run); rows.hasRow(); rows.moveToNext()) {
                 RowReader row = rows.getRow();
-                if (omittedShards.get(Chars.fromBytes(row.keyBytes[row.keyOffset], row.keyBytes[row.keyOffset + 1]))) continue;
+                if (omittedShards.get(Chars.fromBytes(row.keyBytes[row.keyOffset], row.keyBytes[row.keyOffset + 1])))
+                    continue;
                 writer.addRow(
                         row.keyBytes,
                         row.keyOffset,

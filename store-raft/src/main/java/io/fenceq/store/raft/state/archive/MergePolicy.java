@@ -1,9 +1,8 @@
 package io.fenceq.store.raft.state.archive;
 
-import java.util.BitSet;
-
 import com.google.common.annotations.VisibleForTesting;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +39,8 @@ final class MergePolicy {
     /** A segment that has only dropped shards is deleted instead. */
     static boolean needsRewrite(Segment segment, BitSet droppedShards) {
         int droppedCount = droppedShards.cardinality();
-        return droppedCount >= MIN_DROPPED_SHARD_FRACTION * segment.countShards() && droppedCount < segment.countShards();
+        return droppedCount >= MIN_DROPPED_SHARD_FRACTION * segment.countShards()
+                && droppedCount < segment.countShards();
     }
 
     /** Returns adjacent segments of one lifetime class. They are merged only to limit the number of files. */

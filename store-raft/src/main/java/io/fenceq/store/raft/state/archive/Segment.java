@@ -1,12 +1,11 @@
 package io.fenceq.store.raft.state.archive;
 
-import io.fenceq.store.Mutations;
-import java.util.BitSet;
-
 import io.fenceq.store.LeaseRules;
+import io.fenceq.store.Mutations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -100,7 +99,8 @@ final class Segment extends ArchiveFile {
     BitSet findDroppedShards(IntToLongFunction getShardTimeMillis) {
         var dropped = new BitSet();
         for (char shard : shards) {
-            if (LeaseRules.isExpired(Mutations.NEVER_EXPIRES, getShardTimeMillis.applyAsLong(shard))) dropped.set(shard);
+            if (LeaseRules.isExpired(Mutations.NEVER_EXPIRES, getShardTimeMillis.applyAsLong(shard)))
+                dropped.set(shard);
         }
         return dropped;
     }

@@ -2,7 +2,6 @@ package io.fenceq.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
 import io.fenceq.core.proto.StandbyRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.DataLossMarker;
@@ -100,14 +99,15 @@ final class Promotion {
         tenures.finishShards(commits);
     }
 
+    /** An interrupted promotion can have left an epoch that the clock has not passed yet. */
     private long deriveEpoch(Map<Integer, LeaseRecord> sourceLeases) throws IOException {
-        long maxEpoch = 0;
-        for (Map.Entry<Integer, LeaseRecord> source : sourceLeases.entrySet())
-            maxEpoch = Longs.max(
-                    maxEpoch,
-                    source.getValue().epoch(),
-                    tenures.getLease(source.getKey()).epoch());
-        return DataLossWriter.deriveEpochAbove(maxEpoch);
+        long maxSourceEpoch = sourceLeases.values().stream()
+                .mapToLong(LeaseRecord::epoch)
+                .max()
+                .orElseThrow();
+        return sourceLeases.keySet().stream()
+                .mapToLong(shard -> tenures.getLease(shard).epoch())
+                .reduce(DataLossWriter.deriveEpochAbove(maxSourceEpoch), Math::max);
     }
 
     private WriteOperation createFinalCommit(int shard, long epoch, LeaseRecord source, Mutations.Builder rows) {

@@ -137,6 +137,11 @@ public final class BrokerCore implements Role {
     }
 
     @Override
+    public long getRequestCount() {
+        return owners.get(0).getRequestCount();
+    }
+
+    @Override
     public boolean isDrained() {
         return membership.isDrainingPublished() && owners.get(0).isDrained();
     }

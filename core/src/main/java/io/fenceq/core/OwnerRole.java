@@ -71,6 +71,11 @@ public final class OwnerRole implements Role {
     public void startDraining() {}
 
     @Override
+    public long getRequestCount() {
+        return owner.getCallCount();
+    }
+
+    @Override
     public boolean isDrained() {
         return owner.getStatus().isSettled()
                 && membership.getView().members().stream()

@@ -41,6 +41,11 @@ public final class EventLoops {
         };
     }
 
+    /** Multiplies the interval with which {@code eventLoop} was created by {@code factor}. Call it on that loop's thread. */
+    public static void setIntervalFactor(EventLoop eventLoop, double factor) {
+        ((PacedEventLoop) eventLoop).setIntervalFactor(factor);
+    }
+
     /** Closes the connections of {@code eventLoop} and waits for its thread to end. Call it from another thread. */
     public static void stopEventLoop(EventLoop eventLoop) {
         eventLoop

@@ -23,7 +23,8 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
 
     private static final int BURST_ITERATIONS = 16;
 
-    private final long intervalNanos;
+    private final long baseIntervalNanos;
+    private long intervalNanos;
     private long nextIterationNanos = System.nanoTime();
 
     /** An {@code intervalNanos} of 0 sets no limit. */
@@ -36,6 +37,11 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
         this.intervalNanos = intervalNanos;
+        baseIntervalNanos = intervalNanos;
+    }
+
+    void setIntervalFactor(double factor) {
+        intervalNanos = (long) (factor * (double) baseIntervalNanos);
     }
 
     @Override

@@ -25,6 +25,7 @@ public final class RoleLoop<R extends Role> implements RoleExecutor {
 
     private final EventLoop eventLoop;
     private final EventClock clock = new EventClock();
+    private final LoadPacing pacing = new LoadPacing();
     private final Consumer<Throwable> onFatalError;
     private final Runnable flushTask = this::flushRole;
     private final Runnable timerTask = this::handleTimer;
@@ -119,6 +120,7 @@ public final class RoleLoop<R extends Role> implements RoleExecutor {
         clock.update();
         try {
             setTimer(role.flush());
+            EventLoops.setIntervalFactor(eventLoop, pacing.updateFactor(clock.getNanos(), role.getRequestCount()));
             if (isDraining && role.isDrained()) drained.complete(true);
         } catch (Throwable cause) {
             handleFatalError(cause);

@@ -11,6 +11,9 @@ public interface Role {
     /** Runs due timers and sends all pending output. Returns the {@link Clock#getNanos} by which to call it again. */
     long flush();
 
+    /** Returns how many requests this role has handled. At a high rate, its thread collects larger batches. */
+    long getRequestCount();
+
     /** Moves this role's shards or streams to other brokers. It still serves requests. */
     void startDraining();
 

@@ -214,6 +214,11 @@ public final class Gateway implements Role {
     }
 
     @Override
+    public long getRequestCount() {
+        return router.getRequestCount();
+    }
+
+    @Override
     public boolean isDrained() {
         return streams.isEmpty();
     }

@@ -82,6 +82,7 @@ public final class Owner {
     private final StoreGroupMonitor groupMonitor;
     private MembershipView appliedView;
     private @Nullable StoreLayout appliedLayout;
+    private long callCount;
     private int ownedShardCount;
     private long noticePauseEndNanos;
 
@@ -134,7 +135,12 @@ public final class Owner {
         reporter.describeShards(query, callback);
     }
 
+    public long getCallCount() {
+        return callCount;
+    }
+
     void handleCalls(List<ShardCall> calls) {
+        callCount += calls.size();
         for (int index = 0; index < calls.size(); index++) {
             // The digests have a loop of their own, because they would keep the cache misses from overlapping.
             Preloader.preloadChunk(calls, index, this::digestTaskKeys);

@@ -275,6 +275,10 @@ public final class Router {
         else delaySubrequest(subrequest);
     }
 
+    public long getRequestCount() {
+        return nextRequestId;
+    }
+
     void removeLink(OwnerLink link, boolean hasFailed) {
         linksByOwnerId.remove(link.ownerId);
         if (hasFailed && membership.isMember(link.incarnation)) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * partition/{queueId}/{0|1}          QueueDescriptor, PartitionRecord
  * labels/{queueId}                   QueueDescriptor with its labels; see {@code LabelCopies}
  * body/{queueId}/{taskId}            TaskBody of an unfinished task, by its first queue; empty if detached
+ * combinedTask/{queueId}/{taskId}    CombinedTask; see {@code CombinedTasks}
  * deadLetterBody/{queueId}/{taskId}  TaskBody
  * detachedBody/{queueId}/{bodyId}    TaskBody of a later step or of a task that was scheduled
  * state{n}/{queueId}/{taskId}        TaskPointer, for every state but COMPLETED and CANCELLED
@@ -76,6 +77,7 @@ public final class RowKeys {
     public static final byte WALL_TIMER = 0x0b;
     public static final byte DETACHED_BODY = 0x0c;
     public static final byte LABELS = 0x0d;
+    public static final byte COMBINED_TASK = 0x0e;
     public static final byte RATE_LIMIT_NAME = 0x30;
     public static final byte NAMESPACE = 0x31;
     public static final byte PAUSED_KEY = 0x40;

@@ -112,6 +112,7 @@ final class LeaseOperation extends Operation implements PendingLease {
     private void startAttempt(TaskRow task) {
         task.gatewayId = grant.getGatewayId();
         shard.lifecycle.startAttempt(task, grant.getPull());
+        shard.combinedTasks.combineIfEligible(task);
         TaskViews.writeLeasedTask(shard, task, task.record.leaseMillis, shard.tenure.beginOutput());
         shard.tenure.sendAfterCommit(new PendingHandOut(shard, task, partition, pointer, grant, permit));
     }

@@ -10,6 +10,7 @@ import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.partition.LeaseGrant;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.partition.ReadyTasks;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.wire.FieldWriter;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Passes an encoded attempt to its grant after the commit. If that has used up much of the lease, the lease starts again. */
 final class PendingHandOut implements CommitOutput.Recipient {
     private static final int LEASE_FRACTION_FOR_COMMIT = 4;
-
-    /** A leased task keeps a body up to this size, because releasing it would cost a cache miss. */
-    private static final int MAX_RETAINED_BODY_BYTES = 512;
 
     private final Shard shard;
     private final LeaseGrant grant;
@@ -94,7 +92,7 @@ final class PendingHandOut implements CommitOutput.Recipient {
             }
             shard.tenure.sealBatchIfFull();
         }
-        if (bodyBytes > MAX_RETAINED_BODY_BYTES) task.releaseBodyIfLeased(taskId, attempt);
+        if (bodyBytes > CombinedTasks.MAX_BODY_BYTES) task.releaseBodyIfLeased(taskId, attempt);
         shard.storage.rows.unpin(partition);
         shard.storage.rows.unpin(origin);
         shard.context.metrics.recordLatency(Latency.DISPATCH, Math.max(0, nowNanos - readyTimeNanos));

@@ -17,6 +17,7 @@ import io.fenceq.core.shard.partition.PartitionOperations;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
 import io.fenceq.core.shard.partition.Partitions;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.CombinedTasks;
 import io.fenceq.core.shard.row.DataLossRow;
 import io.fenceq.core.shard.row.FormatRow;
 import io.fenceq.core.shard.row.TaskRow;
@@ -43,7 +44,8 @@ public final class Shard {
     public final DataLossRow dataLoss;
     public final Partitions partitions;
 
-    final ShardStorage storage;
+    public final ShardStorage storage;
+    public final CombinedTasks combinedTasks;
     private final ShardLeaseRenewal leaseRenewal;
     private final LeaseScanner leaseScanner;
     /** Maintained by {@link LeaseNotices}. */
@@ -61,6 +63,7 @@ public final class Shard {
         tenure = new Tenure(context, resources.pipelines, location, lease, new TenureListener());
         reader = new ShardReader(resources.pipelines, tenure);
         storage = new ShardStorage(context, resources.storage, tenure, reader, this::countUnretiredTasks);
+        combinedTasks = new CombinedTasks(storage);
         dataLoss = new DataLossRow(storage);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
         operations = new OperationScheduler(storage, partitions, resources.getOperationMemory(location.group()));

@@ -36,6 +36,7 @@ final class CommittedShard {
     /** The rows of the resident index. Queue ID 0 has the row of the totals. */
     final Map<Long, PartitionTotals> totalsByQueueId = new TreeMap<>();
 
+    final CombinedRows combinedRows = new CombinedRows();
     final Map<ByteString, KeyRecord> keysByRow = new LinkedHashMap<>();
 
     /** The body, state, timer and successor rows. */

@@ -176,7 +176,7 @@ public final class CommittedState {
                 new ArrayList<>(),
                 shard.maxTaskId,
                 new TreeMap<>(shard.partitionsByQueueId));
-        commit.mutations().forEach(new Mutations.Visitor() {
+        shard.combinedRows.expandCommit(shard, commit.mutations(), new Mutations.Visitor() {
             @Override
             public void put(byte[] key, byte[] value, long expiresAtMillis) {
                 if (key[0] == RowKeys.TASK) {

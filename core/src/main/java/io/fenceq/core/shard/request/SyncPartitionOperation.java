@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** Creates, updates or deletes a partition as the catalog's descriptor says, and reports its counts and watermarks. */
 public final class SyncPartitionOperation extends RequestOperation {
-    private long readWatermarkAtScan = -1;
+    private long maxAckWatermark = -1;
 
     public SyncPartitionOperation(Shard shard, ShardCall call) {
         super(shard, call);
@@ -56,20 +56,25 @@ public final class SyncPartitionOperation extends RequestOperation {
     }
 
     /**
-     * Moves the watermark up to the oldest unfinished task, which has the first body row. Dispatch does not depend on
+     * Moves the watermark up to the oldest unfinished task, which is combined or has the first body row. Dispatch does not depend on
      * the watermark, so it costs a read only when someone asks for it.
      */
     private void advanceAckWatermark(QueuePartition partition) {
-        if (readWatermarkAtScan < 0) readWatermarkAtScan = partition.counters.getReadWatermark();
+        if (maxAckWatermark < 0) {
+            maxAckWatermark = Math.min(
+                    partition.counters.getReadWatermark(),
+                    shard.combinedTasks.findMinTaskId(partition.getQueueId()) - 1);
+        }
+        if (maxAckWatermark <= partition.counters.getAckWatermark()) return;
         ReadResult.Rows page = requireScan(
                 RowKeys.forPair(RowKeys.BODY, partition.getQueueId(), partition.counters.getAckWatermark() + 1),
-                RowKeys.forPair(RowKeys.BODY, partition.getQueueId(), readWatermarkAtScan + 1),
+                RowKeys.forPair(RowKeys.BODY, partition.getQueueId(), maxAckWatermark + 1),
                 1,
                 partition.counters.getMaxBodyBytes());
         if (page == null) return;
         partition.counters.advanceAckWatermark(
                 page.rows().isEmpty()
-                        ? readWatermarkAtScan
+                        ? maxAckWatermark
                         : ByteBuffer.wrap(page.rows().get(0).key()).getLong(1 + Long.BYTES) - 1);
     }
 }

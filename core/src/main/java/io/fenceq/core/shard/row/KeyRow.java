@@ -35,6 +35,10 @@ public final class KeyRow extends DigestRow {
     public boolean isPaused;
     public boolean isPauseTemporary;
 
+    /** Maintained by {@link CombinedTasks}: the current task, if its row stands for this one. */
+    @Nullable
+    TaskRow combinedTask;
+
     /** As last read or written. It starts {@link #successors}. */
     private List<IndexEntry> firstSuccessors = List.of();
 
@@ -60,6 +64,17 @@ public final class KeyRow extends DigestRow {
 
     public boolean hasCurrentTask() {
         return currentTask != null;
+    }
+
+    /** Returns whether the store has no row of this key, and needs none beside a combined row of the current task. */
+    boolean isImpliedByCurrentTask() {
+        return !isStored && !isPaused && successorCount == 0;
+    }
+
+    @Override
+    public void markChanged() {
+        if (combinedTask != null) combinedTask.markChanged();
+        else super.markChanged();
     }
 
     public RowDigest getCurrentTask() {
@@ -145,6 +160,7 @@ public final class KeyRow extends DigestRow {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
+        if (combinedTask != null) return;
         if (exists()) putRecord(mutations);
         else if (isStored) mutations.delete(encodeKey());
         isStored = exists();

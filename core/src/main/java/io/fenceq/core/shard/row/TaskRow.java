@@ -13,15 +13,19 @@ import io.fenceq.core.format.RecordCopies;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowEncoder;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.format.RowValues;
 import io.fenceq.core.format.TaskRecords;
+import io.fenceq.core.proto.CombinedTask;
 import io.fenceq.core.proto.TaskRecord;
 import io.fenceq.core.shard.storage.DigestRow;
 import io.fenceq.core.shard.storage.ReadWaiter;
 import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,7 +70,17 @@ public final class TaskRow extends DigestRow {
     /** What the task counts for in the {@code LeaseBudget} while it is leased. */
     public int leaseWeight;
 
+    // Maintained by CombinedTasks. The references are null unless the task is combined.
+    int combinedSlot = CombinedTasks.NO_SLOT;
+
+    @Nullable
+    CombinedTasks combinedTasks;
+
+    @Nullable
+    KeyRow combinedKey;
+
     // What the store holds once every sealed batch is committed.
+    private byte @Nullable [] storedCombinedKey;
     private byte @Nullable [] storedBodyKey;
     private byte @Nullable [] storedDetachedBodyKey;
     private byte @Nullable [] storedStateKey;
@@ -97,6 +111,35 @@ public final class TaskRow extends DigestRow {
         task.setStoredRecord(storedRecord);
         storage.rows.addLoadedRow(task);
         return task;
+    }
+
+    /** Replaces a stored row of {@link CombinedTasks} by the ordinary rows, with the next commit. None of them is in memory. */
+    public static void splitStoredRow(ShardStorage storage, ReadResult.Row row) {
+        CombinedTask combined = RowValues.parseValue(CombinedTask.parser(), row.value());
+        var task = new TaskRow(storage, RowDigest.fromRowKey(combined.getTaskRow()));
+        task.record = new MutableTaskRecord(combined.getRecord());
+        task.body = combined.getBody().toByteArray();
+        task.storedCombinedKey = row.key();
+        storage.rows.addLoadedRow(task);
+        task.markChanged();
+        storage.tenure.requestCommit(task.body.length);
+        if (task.record.keyRow == null) return;
+        var key = new KeyRow(storage, task.record.keyRow);
+        key.currentTask = task.digest;
+        key.currentTaskId = task.record.taskId;
+        storage.rows.addLoadedRow(key);
+        key.markChanged();
+    }
+
+    @Override
+    public void markChanged() {
+        if (combinedTasks != null) combinedTasks.split(this);
+        else super.markChanged();
+    }
+
+    /** Returns whether no sealed commit has a row of this unfinished task. */
+    boolean isNewInOpenCommit() {
+        return storedStateKey == null && storedCombinedKey == null;
     }
 
     public TaskState getState() {
@@ -194,11 +237,14 @@ public final class TaskRow extends DigestRow {
     }
 
     /**
-     * Call it once the attempt is committed, and with it the body row. A leased task is pinned, and rarely needs its body
-     * again. A later attempt may be of a next step, whose body is not stored yet.
+     * Call it once the attempt is committed, and with it the body row. A leased task is pinned, and rarely needs a large
+     * body again. A later attempt may be of a next step, whose body is not stored yet.
      */
     public void releaseBodyIfLeased(long taskId, int attempt) {
-        if (record.taskId == taskId && record.attempt == attempt && getState() == TaskState.LEASED) body = null;
+        if (record.taskId == taskId
+                && record.attempt == attempt
+                && getState() == TaskState.LEASED
+                && record.bodyBytes > CombinedTasks.MAX_BODY_BYTES) body = null;
     }
 
     /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
@@ -276,8 +322,7 @@ public final class TaskRow extends DigestRow {
                 + record.history.size()
                 + record.taskKey.length
                 + record.orderingKey.length
-                + (storedBodyKey == null ? 0 : storedBodyKey.length)
-                + (storedStateKey == null ? 0 : storedStateKey.length);
+                + (storedCombinedKey == null ? 0 : storedCombinedKey.length);
     }
 
     @Override
@@ -287,6 +332,27 @@ public final class TaskRow extends DigestRow {
 
     @Override
     public void encodeChanges(Mutations.Builder mutations) {
+        if (combinedTasks != null) putCombinedRow(mutations);
+        else putOrdinaryRows(mutations);
+    }
+
+    private void putCombinedRow(Mutations.Builder mutations) {
+        checkState(isNewInOpenCommit(), "the combined taskId=%s has changed", record.taskId);
+        FieldWriter value = storage.resources.rowEncoder.beginValue();
+        digest.writeRowKey(value, CombinedTask.TASK_ROW_FIELD_NUMBER, RowKeys.TASK);
+        int lengthOffset = value.beginMessage(CombinedTask.RECORD_FIELD_NUMBER);
+        TaskRecords.writeRecord(record, value);
+        value.endMessage(lengthOffset);
+        storedBytes = value.size();
+        value.writeBytes(CombinedTask.BODY_FIELD_NUMBER, requireNonNull(body));
+        storedCombinedKey = RowKeys.forPair(RowKeys.COMBINED_TASK, record.queueId, record.taskId);
+        storage.resources.rowEncoder.putValue(mutations, storedCombinedKey, Mutations.NEVER_EXPIRES);
+    }
+
+    private void putOrdinaryRows(Mutations.Builder mutations) {
+        if (storedCombinedKey != null) mutations.delete(storedCombinedKey);
+        storedCombinedKey = null;
+
         RowEncoder encoder = storage.resources.rowEncoder;
         byte[] detachedBodyKey = getDetachedBodyKey();
         boolean hasNewBody = moveRow(mutations, storedDetachedBodyKey, detachedBodyKey);

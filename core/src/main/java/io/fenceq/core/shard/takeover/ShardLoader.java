@@ -28,6 +28,7 @@ public final class ShardLoader {
     static final int PARTITION_LOAD_BYTES = 2 << 10;
 
     private final Shard shard;
+    private final CombinedTaskLoader combinedTasks;
 
     /** The rows of the resident index whose partitions are not loaded yet. */
     private final Map<Long, PartitionTotals> countedTotalsByQueueId = new LinkedHashMap<>();
@@ -42,6 +43,7 @@ public final class ShardLoader {
 
     private ShardLoader(Shard shard) {
         this.shard = shard;
+        combinedTasks = new CombinedTaskLoader(shard);
     }
 
     /** Opens a new {@code shard}, which was acquired with {@code lease}. */
@@ -57,6 +59,7 @@ public final class ShardLoader {
     private void start() {
         // The format row sorts before the partitions, so its version is checked before they are parsed.
         scanPage(RowKeys.forTable(RowKeys.DATA_LOSS));
+        combinedTasks.startRead();
     }
 
     /** A shard with few partitions needs one page. Another is scanned only as far as its index. */
@@ -75,12 +78,9 @@ public final class ShardLoader {
                 // A partition that is added to the index can be evicted only after its commit.
                 if (nextKey[0] == RowKeys.PARTITION) shard.tenure.afterCommit(() -> scanPage(nextKey));
                 else scanPage(nextKey);
-            } else if (hasValidIndex) {
-                openShard();
             } else {
-                shard.partitions.resident.finishRebuild();
-                if (hasDataLossMarker) reconcileShard();
-                else openShard();
+                if (!hasValidIndex) shard.partitions.resident.finishRebuild();
+                finishLoad();
             }
         });
     }
@@ -106,7 +106,7 @@ public final class ShardLoader {
                                     page.rows().get(index).value()));
                 releaseMemory();
                 byte[] nextKey = RowKeys.getNextPageKey(page);
-                if (nextKey == null) openShard();
+                if (nextKey == null) finishLoad();
                 else loadIndexPage(nextKey);
             }
         });
@@ -114,6 +114,10 @@ public final class ShardLoader {
 
     private static long parseQueueId(ReadResult.Row indexRow) {
         return ByteBuffer.wrap(indexRow.key()).getLong(RowKeys.forPartitionTotals().length);
+    }
+
+    private void finishLoad() {
+        combinedTasks.splitTasks(hasDataLossMarker ? this::reconcileShard : this::openShard);
     }
 
     private void reconcileShard() {

@@ -1,0 +1,127 @@
+package io.fenceq.core;
+
+import io.fenceq.protocol.v1.ServerFrame;
+import io.fenceq.protocol.v1.ClientFrame;
+import com.google.protobuf.TextFormat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.WriteOperation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task that an idle worker gets in the commit that creates it. */
+class CombinedTaskTest {
+    private static final byte LEASED_INDEX = RowKeys.getStateTable(TaskState.LEASED);
+    private static final Set<Byte> TASK_TABLES =
+            Set.of(RowKeys.COMBINED_TASK, RowKeys.BODY, LEASED_INDEX, RowKeys.KEY, RowKeys.TASK);
+
+    private final SingleBroker broker = new SingleBroker();
+    private LeasedTask charge;
+
+    @BeforeEach
+    void enqueueForIdleWorker() throws TextFormat.ParseException {
+        broker.createQueue("q", "");
+        List<ServerFrame> frames = new ArrayList<>();
+        broker.openStream(frames)
+                .onFrame(TextFormat.parse("subscription {queues: 'q' session_id: 7} credits: 1", ClientFrame.class));
+        broker.advanceMillis(100);
+        broker.enqueueTasks("q", "account", "charge");
+        broker.advanceMillis(10);
+        charge = frames.stream()
+                .flatMap(frame -> frame.getTasksList().stream())
+                .findFirst()
+                .orElseThrow();
+        assertEquals(List.of(RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
+    @Test
+    void leavesOnlyTheRetainedRowAfterItsCompletion() {
+        broker.completeTask(charge);
+
+        assertEquals(List.of(RowKeys.TASK), listStoredTables());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTaskKeyOrderAndPayloadAfterTakeover(boolean isRestore) {
+        if (isRestore) {
+            broker.restoreShards(broker.takeSnapshot(), shard -> true);
+            broker.call("update_queue {queue: 'q' settings {paused: false}}");
+        } else {
+            broker.restart();
+        }
+
+        assertEquals(charge.getTaskId(), broker.getTask("q", "charge").getTaskId());
+        assertEquals(List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.BODY, LEASED_INDEX), listStoredTables());
+        broker.enqueueTasks("q", "account", "refund");
+        assertEquals(TaskState.WAITING, broker.getTask("q", "refund").getState());
+        broker.advanceMillis(31_000);
+        LeasedTask retry = broker.leaseTask("charge");
+        assertEquals(charge.getPayload(), retry.getPayload());
+        assertTrue(retry.getAttempt() > charge.getAttempt());
+    }
+
+    @Test
+    void isSplitInTheCommitThatAddsASuccessor() {
+        broker.enqueueTasks("q", "account", "refund");
+
+        assertEquals(
+                List.of(RowKeys.KEY, RowKeys.TASK, RowKeys.TASK, RowKeys.BODY, RowKeys.BODY, LEASED_INDEX),
+                listStoredTables());
+    }
+
+    @Test
+    void holdsTheAckWatermarkWithoutBeingSplit() {
+        broker.enqueueTasks("q", "other", "payout");
+        broker.completeTask(broker.leaseTask("payout"));
+
+        Response queue = broker.call("get_queue {queue: 'q'}");
+
+        assertEquals(charge.getTaskId() - 1, queue.getGetQueue().getPartitions(0).getAckWatermark());
+        assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
+    @Test
+    void isListedAsLeased() {
+        Response page = broker.call("list_tasks {queue: 'q' state: LEASED}");
+
+        assertEquals(charge.getTaskId(), page.getListTasks().getTasks(0).getTaskId());
+    }
+
+    /** Returns the table of each stored row of a task or ordering key, in the order of signed bytes. */
+    private List<Byte> listStoredTables() {
+        Set<byte[]> keys = new TreeSet<>(Arrays::compare);
+        for (WriteOperation operation : broker.takeSnapshot()) {
+            if (!(operation instanceof WriteOperation.Commit commit)) continue;
+            commit.mutations().forEach(new Mutations.Visitor() {
+                @Override
+                public void put(byte[] key, byte[] value, long expiresAtMillis) {
+                    keys.add(key);
+                }
+
+                @Override
+                public void delete(byte[] key) {
+                    keys.remove(key);
+                }
+            });
+        }
+        List<Byte> tables = new ArrayList<>();
+        for (byte[] key : keys) {
+            if (TASK_TABLES.contains(key[0])) tables.add(key[0]);
+        }
+        return tables;
+    }
+}

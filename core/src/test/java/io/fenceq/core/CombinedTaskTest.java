@@ -1,14 +1,14 @@
 package io.fenceq.core;
 
-import io.fenceq.protocol.v1.ServerFrame;
-import io.fenceq.protocol.v1.ClientFrame;
-import com.google.protobuf.TextFormat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.TextFormat;
 import io.fenceq.core.format.RowKeys;
+import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
@@ -90,7 +90,8 @@ class CombinedTaskTest {
 
         Response queue = broker.call("get_queue {queue: 'q'}");
 
-        assertEquals(charge.getTaskId() - 1, queue.getGetQueue().getPartitions(0).getAckWatermark());
+        assertEquals(
+                charge.getTaskId() - 1, queue.getGetQueue().getPartitions(0).getAckWatermark());
         assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK), listStoredTables());
     }
 

@@ -151,8 +151,9 @@ final class LocalityProbe {
                 changedTables.add(key[0]);
             }
         });
-        if (!changedTables.contains(RowKeys.BODY) && !changedTables.contains(RowKeys.getStateTable(TaskState.READY)))
-            counts.otherCommitCount++;
+        if (!changedTables.contains(RowKeys.BODY)
+                && !changedTables.contains(RowKeys.COMBINED_TASK)
+                && !changedTables.contains(RowKeys.getStateTable(TaskState.READY))) counts.otherCommitCount++;
     }
 
     private void countFrame(String from, String to, Message frame) {

@@ -3,11 +3,11 @@ package io.fenceq.core.common;
 import static io.fenceq.store.DataLossMarker.NO_HISTORY_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceq.core.format.BigEndian;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.store.DataLossMarker;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +32,14 @@ public record Receipt(
     private static final int SHORT_BYTES = 2 + 2 * Integer.BYTES + 3 * Long.BYTES + TASK_ROW_BYTES;
     private static final int LONG_BYTES = SHORT_BYTES + 1 + Long.BYTES;
 
+    // The fields follow the version and TASK_ROW_BYTES.
+    private static final int SHARD_OFFSET = 2;
+    private static final int EPOCH_OFFSET = SHARD_OFFSET + Integer.BYTES;
+    private static final int TASK_ROW_OFFSET = EPOCH_OFFSET + Long.BYTES;
+    private static final int TASK_ID_OFFSET = TASK_ROW_OFFSET + TASK_ROW_BYTES;
+    private static final int ATTEMPT_OFFSET = TASK_ID_OFFSET + Long.BYTES;
+    private static final int SECRET_OFFSET = ATTEMPT_OFFSET + Integer.BYTES;
+
     /** Returns the receipt of a request to complete, fail, release or extend an attempt. */
     public static String getText(Request request) {
         return switch (request.getOperationCase()) {
@@ -52,23 +60,27 @@ public record Receipt(
     public static @Nullable Receipt parse(byte[] bytes, int offset, int length) {
         boolean isLong = length == LONG_BYTES / 3 * 4;
         if (!isLong && length != SHORT_BYTES / 3 * 4) return null;
-        ByteBuffer input;
+        byte[] input;
         try {
-            input = ByteBuffer.wrap(Base64.getUrlDecoder().decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+            input = Base64.getUrlDecoder().decode(Arrays.copyOfRange(bytes, offset, offset + length));
         } catch (IllegalArgumentException notBase64) {
             return null;
         }
-        if (input.remaining() != (isLong ? LONG_BYTES : SHORT_BYTES)
-                || input.get() != (isLong ? LONG_VERSION : SHORT_VERSION)
-                || input.get() != TASK_ROW_BYTES) return null;
-        long historyId = isLong ? input.getLong(SHORT_BYTES + 1) : NO_HISTORY_ID;
-        if (isLong && (input.get(SHORT_BYTES) != 0 || historyId == NO_HISTORY_ID)) return null;
-        int shard = input.getInt();
-        long tenureEpoch = input.getLong();
+        if (input.length != (isLong ? LONG_BYTES : SHORT_BYTES)
+                || input[0] != (isLong ? LONG_VERSION : SHORT_VERSION)
+                || input[1] != TASK_ROW_BYTES) return null;
+        long historyId = isLong ? BigEndian.getLong(input, SHORT_BYTES + 1) : NO_HISTORY_ID;
+        if (isLong && (input[SHORT_BYTES] != 0 || historyId == NO_HISTORY_ID)) return null;
         // The key of another table names no task.
-        if (input.get() != RowKeys.TASK) return null;
-        var taskRow = new RowDigest(input.getLong(), input.getLong());
-        return new Receipt(shard, tenureEpoch, taskRow, input.getLong(), input.getInt(), input.getLong(), historyId);
+        if (input[TASK_ROW_OFFSET] != RowKeys.TASK) return null;
+        return new Receipt(
+                BigEndian.getInt(input, SHARD_OFFSET),
+                BigEndian.getLong(input, EPOCH_OFFSET),
+                RowDigest.fromRowKey(input, TASK_ROW_OFFSET),
+                BigEndian.getLong(input, TASK_ID_OFFSET),
+                BigEndian.getInt(input, ATTEMPT_OFFSET),
+                BigEndian.getLong(input, SECRET_OFFSET),
+                historyId);
     }
 
     public String format() {
@@ -78,16 +90,16 @@ public record Receipt(
     /** Returns {@link #format} in ASCII. */
     public byte[] encodeText() {
         boolean isLong = historyId != NO_HISTORY_ID;
-        ByteBuffer output = ByteBuffer.allocate(isLong ? LONG_BYTES : SHORT_BYTES)
-                .put(isLong ? LONG_VERSION : SHORT_VERSION)
-                .put((byte) TASK_ROW_BYTES);
-        output.putInt(shard)
-                .putLong(tenureEpoch)
-                .put(RowKeys.TASK)
-                .putLong(taskRow.high())
-                .putLong(taskRow.low());
-        output.putLong(taskId).putInt(attempt).putLong(secret);
-        if (isLong) output.put((byte) 0).putLong(historyId);
-        return Base64.getUrlEncoder().encode(output.array());
+        byte[] output = new byte[isLong ? LONG_BYTES : SHORT_BYTES];
+        output[0] = isLong ? LONG_VERSION : SHORT_VERSION;
+        output[1] = TASK_ROW_BYTES;
+        BigEndian.putInt(output, SHARD_OFFSET, shard);
+        BigEndian.putLong(output, EPOCH_OFFSET, tenureEpoch);
+        taskRow.putRowKey(output, TASK_ROW_OFFSET, RowKeys.TASK);
+        BigEndian.putLong(output, TASK_ID_OFFSET, taskId);
+        BigEndian.putInt(output, ATTEMPT_OFFSET, attempt);
+        BigEndian.putLong(output, SECRET_OFFSET, secret);
+        if (isLong) BigEndian.putLong(output, SHORT_BYTES + 1, historyId);
+        return Base64.getUrlEncoder().encode(output);
     }
 }

@@ -51,8 +51,8 @@ public final class HistoryRows {
 
     /** Returns the key at which the page of {@code pageToken} begins. */
     public static byte[] parsePageToken(ByteString keyRow, String pageToken) {
-        return RowKeys.getNextKey(startKey(RowDigest.fromRowKey(keyRow))
-                .put(HexFormat.of().parseHex(pageToken))
+        return RowKeys.getNextKey(ByteBuffer.wrap(startKey(RowDigest.fromRowKey(keyRow)))
+                .put(TIME_OFFSET, HexFormat.of().parseHex(pageToken))
                 .array());
     }
 
@@ -66,17 +66,16 @@ public final class HistoryRows {
     }
 
     public static byte[] createKey(RowDigest key, long timeMillis, long taskId, int stateNumber) {
-        return startKey(key)
-                .putLong(~timeMillis << Short.SIZE)
-                .putLong(TASK_ID_OFFSET, ~taskId)
-                .put(STATE_OFFSET, (byte) stateNumber)
-                .array();
+        byte[] rowKey = startKey(key);
+        BigEndian.putLong(rowKey, TIME_OFFSET, ~timeMillis << Short.SIZE);
+        BigEndian.putLong(rowKey, TASK_ID_OFFSET, ~taskId);
+        rowKey[STATE_OFFSET] = (byte) stateNumber;
+        return rowKey;
     }
 
-    private static ByteBuffer startKey(RowDigest key) {
-        return ByteBuffer.allocate(KEY_BYTES)
-                .put(RowKeys.HISTORY)
-                .putLong(key.high())
-                .putLong(key.low());
+    private static byte[] startKey(RowDigest key) {
+        byte[] rowKey = new byte[KEY_BYTES];
+        key.putRowKey(rowKey, 0, RowKeys.HISTORY);
+        return rowKey;
     }
 }

@@ -5,19 +5,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fenceq.protocol.wire.FieldWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /** The 128 bits that follow the table byte in the key of a task's or an ordering key's row. */
 public record RowDigest(long high, long low) {
     public static final int ROW_KEY_BYTES = 1 + 2 * Long.BYTES;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
     /** {@code offset} is that of the table byte. */
     public static RowDigest fromRowKey(byte[] bytes, int offset) {
-        return new RowDigest((long) LONG.get(bytes, offset + 1), (long) LONG.get(bytes, offset + 1 + Long.BYTES));
+        return new RowDigest(BigEndian.getLong(bytes, offset + 1), BigEndian.getLong(bytes, offset + 1 + Long.BYTES));
     }
 
     public static RowDigest fromRowKey(ByteString rowKey) {
@@ -26,11 +22,14 @@ public record RowDigest(long high, long low) {
     }
 
     public byte[] toKeyBytes(byte table) {
-        byte[] key = new byte[ROW_KEY_BYTES];
-        key[0] = table;
-        LONG.set(key, 1, high);
-        LONG.set(key, 1 + Long.BYTES, low);
-        return key;
+        return RowKeys.forPair(table, high, low);
+    }
+
+    /** Writes the row's key at {@code offset}. */
+    public void putRowKey(byte[] bytes, int offset, byte table) {
+        bytes[offset] = table;
+        BigEndian.putLong(bytes, offset + 1, high);
+        BigEndian.putLong(bytes, offset + 1 + Long.BYTES, low);
     }
 
     public ByteString toRowKey(byte table) {
@@ -43,5 +42,16 @@ public record RowDigest(long high, long low) {
         output.writeRawByte(table);
         output.writeBigEndianLong(high);
         output.writeBigEndianLong(low);
+    }
+
+    /** The generated method goes through method handles, which the compiler does not always inline. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RowDigest digest && low == digest.low && high == digest.high;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(low);
     }
 }

@@ -3,13 +3,12 @@ package io.fenceq.core.format;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fenceq.protocol.ContentDigest;
+import io.fenceq.protocol.Sha256;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.store.ArchivedKeys;
 import io.fenceq.store.ReadResult;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -100,16 +99,7 @@ public final class RowKeys {
 
     // Reused for every digest: Guava's hash function would clone one each time.
     private final ContentDigest contentDigest = new ContentDigest();
-    private final MessageDigest sha256;
-    private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
-
-    public RowKeys() {
-        try {
-            sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
-    }
+    private final Sha256 sha256 = new Sha256();
 
     public ByteString forTask(long queueId, String taskKey) {
         return digestKey(TASK, queueId, taskKey);
@@ -144,8 +134,7 @@ public final class RowKeys {
 
     /** Returns the digest of a queue ID and a task key, or of a group ID and an ordering key. {@code text} is in UTF-8. */
     public RowDigest digestKey(long id, byte[] text) {
-        sha256.update(number.putLong(0, id).array());
-        return RowDigest.fromRowKey(sha256.digest(text), 0);
+        return RowDigest.fromRowKey(sha256.digest(id, text, 0, 0, text), 0);
     }
 
     private ByteString digestKey(byte table, long id, String text) {
@@ -157,7 +146,11 @@ public final class RowKeys {
     }
 
     public static byte[] forPair(byte table, long first, long second) {
-        return ByteBuffer.allocate(17).put(table).putLong(first).putLong(second).array();
+        byte[] key = new byte[1 + 2 * Long.BYTES];
+        key[0] = table;
+        BigEndian.putLong(key, 1, first);
+        BigEndian.putLong(key, 1 + Long.BYTES, second);
+        return key;
     }
 
     public static byte[] forPartition(long queueId, byte suffix) {

@@ -7,6 +7,7 @@ import io.fenceq.core.common.Timers;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.protocol.v1.TaskState;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,10 +46,10 @@ final class Selector {
     private final Set<EvictedQueue> evictedQueues = new LinkedHashSet<>(2);
 
     /** Served round-robin. It may hold partitions that are no longer dispatchable. */
-    private final Set<QueuePartition> readyPartitions = new LinkedHashSet<>(2);
+    private final ObjectLinkedOpenHashSet<QueuePartition> readyPartitions = new ObjectLinkedOpenHashSet<>(1);
 
     /** Like {@link #readyPartitions}, for slow store groups. */
-    private final Set<QueuePartition> slowPartitions = new LinkedHashSet<>(2);
+    private final ObjectLinkedOpenHashSet<QueuePartition> slowPartitions = new ObjectLinkedOpenHashSet<>(1);
     /** Partitions that have ready tasks, but await an index page. */
     private final Set<QueuePartition> loadingPartitions = new LinkedHashSet<>(2);
 
@@ -153,7 +154,7 @@ final class Selector {
         }
     }
 
-    private Set<QueuePartition> getPartitions(boolean isSlow) {
+    private ObjectLinkedOpenHashSet<QueuePartition> getPartitions(boolean isSlow) {
         return isSlow ? slowPartitions : readyPartitions;
     }
 
@@ -203,10 +204,10 @@ final class Selector {
 
     /** Returns the partition that {@link #findReadyPartition} has found, and moves it behind the others. */
     QueuePartition rotatePartitions(boolean isSlow) {
-        Set<QueuePartition> partitions = getPartitions(isSlow);
-        QueuePartition partition = partitions.iterator().next();
+        ObjectLinkedOpenHashSet<QueuePartition> partitions = getPartitions(isSlow);
+        QueuePartition partition = partitions.first();
         if (partition.equals(deferredPartition)) deferredPartition = null;
-        if (partitions.size() > 1 && partitions.remove(partition)) partitions.add(partition);
+        partitions.addAndMoveToLast(partition);
         if (evictedQueues.isEmpty()) return partition;
         int loadCount = partitions.size() < READ_AHEAD_PARTITIONS ? 2 : 1;
         // A partition that is not retained can be evicted before its turn, so it only replaces a drained one.
@@ -234,9 +235,9 @@ final class Selector {
 
     @Nullable
     QueuePartition findReadyPartition(boolean isSlow) {
-        Set<QueuePartition> partitions = getPartitions(isSlow);
+        ObjectLinkedOpenHashSet<QueuePartition> partitions = getPartitions(isSlow);
         while (!partitions.isEmpty()) {
-            QueuePartition partition = partitions.iterator().next();
+            QueuePartition partition = partitions.first();
             if (partition.readyTasks.isDispatchable()) return partition;
             dispatcher.index.removePartition(partition);
         }

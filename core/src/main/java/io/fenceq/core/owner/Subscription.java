@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.fenceq.core.proto.Announcement;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,14 +22,14 @@ final class Subscription {
     final MissedTurns.SubscriptionTurns missedTurns = new MissedTurns.SubscriptionTurns();
 
     // Pulls with unused credits, in the order in which they are served.
-    private final Set<PendingPull> localPulls = new LinkedHashSet<>(2);
-    private final Set<PendingPull> remotePulls = new LinkedHashSet<>(2);
+    private final ObjectLinkedOpenHashSet<PendingPull> localPulls = new ObjectLinkedOpenHashSet<>(1);
+    private final ObjectLinkedOpenHashSet<PendingPull> remotePulls = new ObjectLinkedOpenHashSet<>(1);
 
     /** It waits for a missed turn, and is in neither set above, so the other tasks are announced. */
     private @Nullable PendingPull heldPull;
 
     // Maintained by Selector. The active ones are served round-robin; the idle ones must be told of new credits.
-    final Set<Selector> activeSelectors = new LinkedHashSet<>(2);
+    final ObjectLinkedOpenHashSet<Selector> activeSelectors = new ObjectLinkedOpenHashSet<>(1);
     final Set<Selector> idleSelectors = new LinkedHashSet<>(2);
 
     boolean isChanged;
@@ -54,7 +55,7 @@ final class Subscription {
     /** Returns the pull that gets the next task. There must be one. */
     PendingPull getNextPull() {
         boolean isRemote = localPulls.isEmpty() || (!remotePulls.isEmpty() && prefetcher.isRemoteTurn());
-        return (isRemote ? remotePulls : localPulls).iterator().next();
+        return (isRemote ? remotePulls : localPulls).first();
     }
 
     /** Serves the other pulls first, which spreads tasks over workers. */
@@ -142,7 +143,7 @@ final class Subscription {
     @Nullable
     Selector findReadySelector() {
         while (!activeSelectors.isEmpty()) {
-            Selector selector = activeSelectors.iterator().next();
+            Selector selector = activeSelectors.first();
             if (selector.findReadyPartition() != null) return selector;
             selector.deactivate(this);
         }

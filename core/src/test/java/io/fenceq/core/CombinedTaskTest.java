@@ -102,6 +102,15 @@ class CombinedTaskTest {
         assertEquals(charge.getTaskId(), page.getListTasks().getTasks(0).getTaskId());
     }
 
+    @Test
+    void isFoundByItsTaskKeyAndOrderingKey() {
+        assertEquals(
+                1, broker.call("search_tasks {text: 'charge'}").getSearchTasks().getTasksCount());
+        assertEquals(
+                1,
+                broker.call("search_tasks {text: 'account'}").getSearchTasks().getOrderingKeysCount());
+    }
+
     /** Returns the table of each stored row of a task or ordering key, in the order of signed bytes. */
     private List<Byte> listStoredTables() {
         Set<byte[]> keys = new TreeSet<>(Arrays::compare);

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,15 +202,13 @@ final class SearchOperation extends RequestOperation {
     /** The commit that deletes a key's row adds to its history, so the history is read second. */
     private void probeOrderingKey(GroupRecord group, Runnable onPresent) {
         ByteString keyRow = shard.resources.rowKeys.forOrderingKey(group.getGroupId(), search.getText());
-        beginWait();
-        shard.reader.readRow(keyRow.toByteArray(), keyRow.size(), value -> {
-            if (value != null) {
+        probeRow(keyRow, isPresent -> {
+            if (isPresent) {
                 groupsWithKeyRow.add(group.getName());
                 onPresent.run();
             } else {
                 probeHistory(keyRow, onPresent);
             }
-            endWait();
         });
     }
 
@@ -224,13 +223,15 @@ final class SearchOperation extends RequestOperation {
 
     private void probeTask(long queueId, String taskKey, @Nullable StepKey stepKey) {
         ByteString taskRow = shard.resources.rowKeys.forTask(queueId, taskKey);
-        probeRow(taskRow, () -> addMatch(taskMatches, new TaskMatch(queueId, taskRow, stepKey)));
+        probeRow(taskRow, isPresent -> {
+            if (isPresent) addMatch(taskMatches, new TaskMatch(queueId, taskRow, stepKey));
+        });
     }
 
-    private void probeRow(ByteString key, Runnable onPresent) {
+    private void probeRow(ByteString key, Consumer<Boolean> onResult) {
         beginWait();
-        shard.reader.readRow(key.toByteArray(), key.size(), value -> {
-            if (value != null) onPresent.run();
+        shard.combinedTasks.probeRow(key, isPresent -> {
+            onResult.accept(isPresent);
             endWait();
         });
     }

@@ -2,10 +2,14 @@ package io.fenceq.core.shard.row;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.shard.storage.Row;
 import io.fenceq.core.shard.storage.ShardStorage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * journal/combined-rows.md.
  *
  * <p>Invariant: a combined task, its body and its ordering key are pinned in memory and unchanged, so no read needs their rows.
- * A scan of the body table or of the index of leased tasks must ask this class first.
+ * Whatever reads those four tables without the row cache must ask this class.
  */
 public final class CombinedTasks {
     /** A leased task keeps a body up to this size in memory. */
@@ -77,6 +81,22 @@ public final class CombinedTasks {
             if (task != null && task.record.queueId == queueId) minTaskId = Math.min(minTaskId, task.record.taskId);
         }
         return minTaskId;
+    }
+
+    /** Reports whether the store has the row of a task or an ordering key, or one that stands for it, without loading it. */
+    public void probeRow(ByteString key, Consumer<Boolean> onResult) {
+        Row row = storage.rows.findRow(key.byteAt(0), RowDigest.fromRowKey(key));
+        Runnable readRow =
+                () -> storage.reader.readRow(key.toByteArray(), key.size(), value -> onResult.accept(value != null));
+        if ((row instanceof TaskRow task && task.combinedTasks != null)
+                || (row instanceof KeyRow keyRow && keyRow.combinedTask != null)) {
+            storage.tenure.afterCommit(() -> onResult.accept(true));
+        } else if (row != null && row.writeSequence > storage.tenure.getConfirmedSequence()) {
+            // That commit may be a split.
+            storage.tenure.afterCommit(readRow::run);
+        } else {
+            readRow.run();
+        }
     }
 
     void split(TaskRow task) {

@@ -41,9 +41,9 @@ public final class EventLoops {
         };
     }
 
-    /** Multiplies the interval with which {@code eventLoop} was created by {@code factor}. Call it on that loop's thread. */
-    public static void setIntervalFactor(EventLoop eventLoop, double factor) {
-        ((PacedEventLoop) eventLoop).setIntervalFactor(factor);
+    /** Sets the interval of {@code eventLoop}, but not below that with which it was created. Call it on that loop's thread. */
+    public static void setInterval(EventLoop eventLoop, long nanos) {
+        ((PacedEventLoop) eventLoop).setInterval(nanos);
     }
 
     /** Closes the connections of {@code eventLoop} and waits for its thread to end. Call it from another thread. */

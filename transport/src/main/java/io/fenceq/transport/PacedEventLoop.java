@@ -23,7 +23,7 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
 
     private static final int BURST_ITERATIONS = 16;
 
-    private final long baseIntervalNanos;
+    private final long minIntervalNanos;
     private long intervalNanos;
     private long nextIterationNanos = System.nanoTime();
 
@@ -37,11 +37,11 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MILLIS);
         this.intervalNanos = intervalNanos;
-        baseIntervalNanos = intervalNanos;
+        minIntervalNanos = intervalNanos;
     }
 
-    void setIntervalFactor(double factor) {
-        intervalNanos = (long) (factor * (double) baseIntervalNanos);
+    void setInterval(long nanos) {
+        intervalNanos = Math.max(minIntervalNanos, nanos);
     }
 
     @Override

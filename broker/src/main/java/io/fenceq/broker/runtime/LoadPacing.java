@@ -1,30 +1,34 @@
 package io.fenceq.broker.runtime;
 
-import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 
 /**
- * Lengthens a thread's batch interval in proportion to a high request rate. CPU is then the limit rather than latency, and an
+ * Gives a thread a batch interval that grows with a high request rate. CPU is then the limit rather than latency, and an
  * iteration's wake-ups and system calls cost as much as dozens of requests. See journal/event-loop-pacing.md.
  */
 final class LoadPacing {
-    private static final long PERIOD_NANOS = 50_000_000;
-    /** Up to this rate, the interval is the configured one. */
-    private static final double BASE_REQUESTS_PER_SECOND = 20_000;
+    static final long PERIOD_NANOS = 50_000_000;
+    static final long MAX_INTERVAL_NANOS = 1_500_000;
 
-    private static final double MAX_FACTOR = Integer.getInteger("maxPacing", 6);
+    /** Up to this rate, the interval is 0. */
+    private static final double UNPACED_REQUESTS_PER_SECOND = 30_000;
+
+    private static final double FULLY_PACED_REQUESTS_PER_SECOND = 100_000;
 
     private long periodStartNanos;
     private long periodStartCount;
-    private double factor = 1;
+    private long intervalNanos;
 
-    /** Returns the factor of the interval. {@code requestCount} is the total at {@code nowNanos}. */
-    double updateFactor(long nowNanos, long requestCount) {
+    /** Returns the interval in nanoseconds. {@code requestCount} is the total at {@code nowNanos}. */
+    long updateInterval(long nowNanos, long requestCount) {
         long elapsedNanos = nowNanos - periodStartNanos;
-        if (elapsedNanos >= 0 && elapsedNanos < PERIOD_NANOS) return factor;
+        if (elapsedNanos >= 0 && elapsedNanos < PERIOD_NANOS) return intervalNanos;
         double requestsPerSecond = 1e9 * (double) (requestCount - periodStartCount) / (double) elapsedNanos;
-        factor = Doubles.constrainToRange(requestsPerSecond / BASE_REQUESTS_PER_SECOND, 1, MAX_FACTOR);
+        double fraction = (requestsPerSecond - UNPACED_REQUESTS_PER_SECOND)
+                / (FULLY_PACED_REQUESTS_PER_SECOND - UNPACED_REQUESTS_PER_SECOND);
+        intervalNanos = Longs.constrainToRange((long) (fraction * MAX_INTERVAL_NANOS), 0, MAX_INTERVAL_NANOS);
         periodStartNanos = nowNanos;
         periodStartCount = requestCount;
-        return factor;
+        return intervalNanos;
     }
 }

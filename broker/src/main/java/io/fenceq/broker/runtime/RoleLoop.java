@@ -120,7 +120,7 @@ public final class RoleLoop<R extends Role> implements RoleExecutor {
         clock.update();
         try {
             setTimer(role.flush());
-            EventLoops.setIntervalFactor(eventLoop, pacing.updateFactor(clock.getNanos(), role.getRequestCount()));
+            EventLoops.setInterval(eventLoop, pacing.updateInterval(clock.getNanos(), role.getRequestCount()));
             if (isDraining && role.isDrained()) drained.complete(true);
         } catch (Throwable cause) {
             handleFatalError(cause);

@@ -113,11 +113,26 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
             archiveReader.scanRows(fromKey, toKey, maxRows, valueBytes, callback);
             return;
         }
+        long expectedBytes = Math.min(MAX_BYTES_PER_SCAN, (long) MIN_ROW_BYTES * maxRows + valueBytes);
+        enqueueScan(fromKey, toKey, maxRows, MAX_BYTES_PER_SCAN, expectedBytes, callback);
+    }
+
+    /** Like {@link #scanRows}, but the page ends with the row that reaches {@code maxBytes}. */
+    public void scanBytes(byte[] fromKey, byte[] toKey, int maxRows, int maxBytes, Consumer<ReadResult.Rows> callback) {
+        enqueueScan(fromKey, toKey, maxRows, maxBytes, maxBytes, callback);
+    }
+
+    private void enqueueScan(
+            byte[] fromKey,
+            byte[] toKey,
+            int maxRows,
+            int maxBytes,
+            long expectedBytes,
+            Consumer<ReadResult.Rows> callback) {
         var read = new Read() {
             @Override
             ReadOperation createOperation(int shard, long tenureEpoch, long minSequence) {
-                return new ReadOperation.Scan(
-                        shard, tenureEpoch, minSequence, fromKey, toKey, maxRows, MAX_BYTES_PER_SCAN);
+                return new ReadOperation.Scan(shard, tenureEpoch, minSequence, fromKey, toKey, maxRows, maxBytes);
             }
 
             @Override
@@ -125,7 +140,7 @@ public final class ShardReader extends RequestPipeline.Source<ReadOperation, Rea
                 callback.accept((ReadResult.Rows) result);
             }
         };
-        read.expectedBytes = Math.min(MAX_BYTES_PER_SCAN, (long) MIN_ROW_BYTES * maxRows + valueBytes);
+        read.expectedBytes = expectedBytes;
         enqueue(read);
     }
 

@@ -23,6 +23,9 @@ public final class CoreMetrics {
         DELAYED_ENQUEUES("fenceq_delayed_enqueues_total", "Enqueues that waited for admission at their owner."),
         SHARD_COMMITS("fenceq_shard_commits_total", "Commits that shards have started, without resends."),
         STORE_WRITES("fenceq_store_writes_total", "Write requests sent to the store."),
+        FILTER_MISSES(
+                "fenceq_filter_misses_total",
+                "Rows that enqueues read because the owner's filters were not loaded, or could not exclude them."),
         STORE_READS("fenceq_store_reads_total", "Read requests sent to the store."),
         STORE_WRITE_TIMEOUTS("fenceq_store_write_timeouts_total", "Write requests with an unknown outcome."),
         STORE_READ_TIMEOUTS("fenceq_store_read_timeouts_total", "Read requests that no replica answered."),

@@ -9,6 +9,10 @@ import java.util.function.Consumer;
 
 /** Runs the steps with which one shard's filters load, at the pace of {@code budget}, until {@code reader} closes. */
 record FilterLoader(Context context, Tenure tenure, ShardReader reader, FilterBudget budget) {
+    // A page of 8,000 hashes or of 256 tasks takes the owner up to about half a millisecond.
+    private static final int MAX_PAGE_BYTES = 40 << 10;
+    private static final int MAX_PAGE_ROWS = 256;
+
     /** Returns the number of avoidable reads that cost about as much as the load of an empty filter. */
     int getMinWastedReadCount() {
         return 1 + context.options.maxPageRows() / 16;
@@ -23,20 +27,20 @@ record FilterLoader(Context context, Tenure tenure, ShardReader reader, FilterBu
         tenure.afterUnrequestedCommit(() -> runIfOpen(step));
     }
 
-    /** {@code rowBytes} is the expected size of a value. */
-    void scanRange(
-            byte[] fromKey,
-            byte[] toKey,
-            int pageRows,
-            int rowBytes,
-            Consumer<ReadResult.Row> visitor,
-            Runnable onEnd) {
-        runStep(() -> reader.scanRows(fromKey, toKey, pageRows, pageRows * rowBytes, page -> {
+    /** Reads one page, in a step of its own. */
+    void scanPage(byte[] fromKey, byte[] toKey, Consumer<ReadResult.Rows> callback) {
+        int maxRows = Math.min(MAX_PAGE_ROWS, context.options.maxPageRows());
+        runStep(() -> reader.scanBytes(fromKey, toKey, maxRows, MAX_PAGE_BYTES, callback));
+    }
+
+    /** Visits the rows from {@code fromKey} to the end of its table. */
+    void scanTable(byte[] fromKey, Consumer<ReadResult.Row> visitor, Runnable onEnd) {
+        scanPage(fromKey, RowKeys.forTable(fromKey[0] + 1), page -> {
             page.rows().forEach(visitor);
             byte[] nextKey = RowKeys.getNextPageKey(page);
             if (nextKey == null) onEnd.run();
-            else scanRange(nextKey, toKey, pageRows, rowBytes, visitor, onEnd);
-        }));
+            else scanTable(nextKey, visitor, onEnd);
+        });
     }
 
     private void runIfOpen(Runnable step) {

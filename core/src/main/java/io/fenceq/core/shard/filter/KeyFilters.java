@@ -5,6 +5,8 @@ import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.metrics.CoreMetrics;
+import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.store.Mutations;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +27,14 @@ public final class KeyFilters {
     }
 
     private final ShardReader reader;
+    private final CoreMetrics metrics;
     private final boolean isEnabled;
     private final RetiredKeyFilter retiredKeys;
     private final UnloadedRowFilter unloadedRows;
 
     public KeyFilters(Context context, Tenure tenure, ShardReader reader, FilterBudget budget, ShardRows rows) {
         this.reader = reader;
+        metrics = context.metrics;
         isEnabled = context.options.filterBytes() > 0;
         var loader = new FilterLoader(context, tenure, reader.getBackgroundReader(), budget);
         retiredKeys = new RetiredKeyFilter(loader);
@@ -42,7 +46,10 @@ public final class KeyFilters {
         if (!isEnabled) return false;
         // Both are asked, because a probe also starts a filter's load.
         boolean mayBeRetired = table == RowKeys.TASK && retiredKeys.mayContain(digest);
-        if (unloadedRows.mayContain(digest) || mayBeRetired) return false;
+        if (unloadedRows.mayContain(digest) || mayBeRetired) {
+            metrics.increment(Counter.FILTER_MISSES);
+            return false;
+        }
         reader.skipRead(digest.toKeyBytes(table));
         return true;
     }

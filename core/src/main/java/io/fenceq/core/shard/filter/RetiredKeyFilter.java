@@ -26,7 +26,6 @@ final class RetiredKeyFilter {
     private static final int MIN_BITS_PER_KEY = 5;
 
     private static final int MIN_SEGMENTS_PER_FILTER = 8;
-    private static final int SEGMENTS_PER_PAGE = 32;
     private static final long MIN_RELOAD_INTERVAL_NANOS = 10 * SECOND;
 
     private record StreamSize(long expiresAtMillis, long hashCount) {}
@@ -106,11 +105,8 @@ final class RetiredKeyFilter {
         // The store has this time after the commit, so it too treats the skipped rows as expired.
         long startMillis = loader.tenure().getShardTimeMillis();
         List<StreamSize> streams = new ArrayList<>();
-        loader.runAfterCommit(() -> loader.scanRange(
+        loader.runAfterCommit(() -> loader.scanTable(
                 RetiredKeyLog.createStartKey(RowKeys.RETIRED_COUNT, startMillis),
-                RowKeys.forTable(RowKeys.RETIRED_COUNT + 1),
-                loader.context().options.maxPageRows(),
-                Long.BYTES,
                 row -> streams.add(new StreamSize(
                         RetiredKeyLog.parseExpiryMillis(row.key()), RetiredKeyLog.parseHashCount(row.value()))),
                 () -> createNextFilter(startMillis, streams)));
@@ -144,11 +140,8 @@ final class RetiredKeyFilter {
     private void fillNextFilter(BloomFilter created, long startMillis, Runnable onLoaded) {
         isFillingNextFilter = true;
         log.closeStreams();
-        loader.runAfterCommit(() -> loader.scanRange(
+        loader.runAfterCommit(() -> loader.scanTable(
                 RetiredKeyLog.createStartKey(RowKeys.RETIRED_HASHES, startMillis),
-                RowKeys.forTable(RowKeys.RETIRED_HASHES + 1),
-                Math.min(SEGMENTS_PER_PAGE, segmentHashCount),
-                segmentHashCount * RetiredKeyLog.HASH_BYTES,
                 row -> RetiredKeyLog.addHashesOfRow(row.value(), created),
                 () -> {
                     replaceFilter(created);

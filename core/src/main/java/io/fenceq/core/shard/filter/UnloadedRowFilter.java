@@ -124,11 +124,8 @@ final class UnloadedRowFilter {
         nextCheckReadCount = loader.getMinWastedReadCount();
         clearLevels(State.LOADING);
         loadTaskIdLimit = loader.tenure().getTaskIdLimit();
-        loader.runAfterCommit(() -> loader.scanRange(
+        loader.runAfterCommit(() -> loader.scanTable(
                 RowKeys.forTable(RowKeys.PAUSED_KEY),
-                RowKeys.forTable(RowKeys.PAUSED_KEY + 1),
-                loader.context().options.maxPageRows(),
-                0,
                 row -> addUnlessLoaded(RowKeys.KEY, RowDigest.fromRowKey(row.key(), 0)),
                 () -> scanTasks(RowKeys.forTable(RowKeys.STATE_INDEX))));
     }
@@ -141,8 +138,7 @@ final class UnloadedRowFilter {
             state = State.COMPLETE;
         } else {
             byte[] toKey = RowKeys.forTable(RowKeys.getStateTable(TaskState.SCHEDULED) + 1);
-            loader.runStep(() -> loader.reader()
-                    .scanRows(fromKey, toKey, loader.context().options.maxPageRows(), this::addTasks));
+            loader.scanPage(fromKey, toKey, this::addTasks);
         }
     }
 

@@ -373,15 +373,17 @@ class DataLossDetectorTest {
         }
     }
 
-    @Test
-    void acceptsOnlySynchronousStandbyWithoutAnyWitness() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"postgres", "broker"})
+    void acceptsOnlySynchronousStandbyWithoutAnyWitness(String role) throws Exception {
         setSynchronousStandby("first");
+        executeSql(primary, "CREATE ROLE broker LOGIN IN ROLE pg_read_all_data, pg_write_all_data, pg_read_all_stats");
         store.write(createCommit(2, "confirmed"));
         store.close();
         primary.kill();
         standby.promote();
 
-        assertTakesOverAndCommits(connectClient(getUrl()), 3);
+        assertTakesOverAndCommits(connectClient(getUrl() + "&user=" + role), 3);
     }
 
     /** The standby's name is in no form that brokers could compare with that at the primary. */

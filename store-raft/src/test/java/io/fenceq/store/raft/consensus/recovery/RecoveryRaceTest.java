@@ -201,6 +201,27 @@ final class RecoveryRaceTest implements PeerLinks {
         assertEquals(isCopiedAgain ? 0 : 1, disk.durableIndex);
     }
 
+    @Test
+    void aSurveyedCopyThatRestartsWaitsOnlyUntilBothPeersHaveRecovered() throws IOException {
+        disk.votes.markAsIntact();
+        disk.votes.markAsCopy();
+        GroupStatus.Builder copy = createStatus(10).setCondition(Condition.SUSPECT);
+        answerPoll(copy, "b", "c");
+        recovery.acceptMajorityLoss();
+        answerPoll(copy, "b", "c", "b", "c");
+        completeFencing(copy, "b", "c");
+
+        restartReplica();
+        GroupStatus.Builder recovered = createStatus(10).setRecoveryTerm(4);
+        for (int round = 0; round < 4; round++) {
+            answerPoll(copy, "b");
+            answerPoll(recovered, "c");
+        }
+        assertEquals(RecoveryState.AWAITING_OPERATOR, recovery.getState());
+        answerPoll(recovered, "b", "c", "b", "c", "b", "c");
+        assertTrue(isAdmitted, recovery.getState()::toString);
+    }
+
     private void assertAwaitsFencing() {
         assertEquals(RecoveryState.FENCING, recovery.getState());
         assertFalse(isAdmitted);

@@ -38,4 +38,5 @@ The test for that showed a second cause on one owner: a queue with a free worker
 | A second pool per owner and shared limit, for the skipped partitions | Chosen. The bucket's rule then covers them too. Holding their credit from the first miss on raised the other queue's leases from 38 to 42 in 50 s. |
 
 **Result** in `RateLimitStarvationScenarioTest`, at 1/s. A queue on three owners gets 34 leases in 62 s. Beside a queue with a free worker, it gets 5 of 50 permits and that queue gets 42.
+With one slot and handlers of 14 s it still gets a lease per 9 payouts. At 25 s it gets none, because its owner sees a credit only every 50 s and a reservation lasts at most 30 s.
 `NoStarvedQueue` now checks each partition too. Without the fix, it fails in 12 of the test's 15 cases, one of them only for a partition.

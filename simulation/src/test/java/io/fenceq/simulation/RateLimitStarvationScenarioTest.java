@@ -13,6 +13,7 @@ import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.QueueSettings;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +74,17 @@ class RateLimitStarvationScenarioTest {
     }
 
     @Test
+    void getsPermitsAlthoughItsWorkerIsBusyForOver30Seconds() {
+        scenario = new Scenario(1, 3);
+        createQueuesOfOneLimit(1, 0);
+        scenario.enqueueToQueue(WIRES, 600);
+        startBusyWorker(32_000, /* isStream= */ true);
+        scenario.scheduler.runFor(16 * handlerNanos);
+
+        KnownIssue.expectFailure("no refund", () -> assertTrue(handledQueues.contains(REFUNDS), "no refund"));
+    }
+
+    @Test
     void workerThatHasLeftTakesNoShare() {
         scenario = new Scenario(3, 3);
         createQueuesOfOneLimit(1, 0);
@@ -95,13 +107,17 @@ class RateLimitStarvationScenarioTest {
         });
     }
 
-    /** Returns once all payouts are handled. */
-    private void runBusyWorker(int handlerMillis, boolean isStream) {
+    private void startBusyWorker(int handlerMillis, boolean isStream) {
         handlerNanos = handlerMillis * MILLI;
         createQueue(PAYOUTS, 1, QueueSettings.newBuilder(), TASK_COUNT);
         scenario.cluster.getCheckers().startStarvationCheck();
         if (isStream) startStream();
         else pollRepeatedly();
+    }
+
+    /** Returns once all payouts are handled. */
+    private void runBusyWorker(int handlerMillis, boolean isStream) {
+        startBusyWorker(handlerMillis, isStream);
         assertTrue(
                 scenario.scheduler.runUntil(
                         () -> handledQueues.count(PAYOUTS) == TASK_COUNT, 4 * TASK_COUNT * handlerNanos),

@@ -47,11 +47,13 @@ final class YoungRing {
         return liveBytes;
     }
 
+    /** A page stays free before the oldest record, so that the live puts of the newest do not count for it. */
     boolean hasSpaceFor(Mutations mutations) {
         int recordBytes = HEADER_BYTES + mutations.getByteCount();
+        int freeEndOffset = oldestOffset - (1 << PAGE_SHIFT);
         return wrapOffset == 0
-                ? recordBytes <= bytes.length - endOffset || recordBytes <= oldestOffset
-                : recordBytes <= oldestOffset - endOffset;
+                ? recordBytes <= bytes.length - endOffset || recordBytes <= freeEndOffset
+                : recordBytes <= freeEndOffset - endOffset;
     }
 
     /** Requires {@link #hasSpaceFor}. Returns the offset of the copy of {@code mutations}, which is never 0. */

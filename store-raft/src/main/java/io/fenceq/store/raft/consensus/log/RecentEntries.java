@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentEntries {
     private static final int MAX_ENTRY_COUNT = 256;
-    private static final long MAX_BYTES = 8 << 20;
 
+    private final long maxBytes;
     private final @Nullable LogEntry[] entries = new LogEntry[MAX_ENTRY_COUNT];
     // Holds the entries with firstIndex <= index < endIndex.
     private long firstIndex;
     private long endIndex;
     private long byteCount;
+
+    RecentEntries(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
 
     /** Adds entries that follow the last one added since {@link #clear}. */
     synchronized void addEntries(List<LogEntry> newEntries) {
@@ -26,7 +30,7 @@ final class RecentEntries {
                 firstIndex = endIndex = entry.getId().getIndex();
             }
             byteCount += entry.estimatedSize();
-            while (endIndex - firstIndex == MAX_ENTRY_COUNT || (byteCount > MAX_BYTES && firstIndex < endIndex)) {
+            while (endIndex - firstIndex == MAX_ENTRY_COUNT || (byteCount > maxBytes && firstIndex < endIndex)) {
                 LogEntry oldestEntry = findEntry(firstIndex);
                 byteCount -= oldestEntry == null ? 0 : oldestEntry.estimatedSize();
                 entries[getSlot(firstIndex++)] = null;

@@ -56,7 +56,7 @@ public final class SegmentedLog implements LogStorage, Closeable {
     private final String writeDescription;
     private final NavigableMap<Long, LogSegment> segmentsByFirstIndex = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, ConfigurationEntry> configurationsByIndex = new ConcurrentSkipListMap<>();
-    private final RecentEntries recentEntries = new RecentEntries();
+    private final RecentEntries recentEntries;
     private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
     private final SegmentPool pool;
 
@@ -76,6 +76,7 @@ public final class SegmentedLog implements LogStorage, Closeable {
     public SegmentedLog(Path directory, Tuning tuning, EndListener endListener, Consumer<Throwable> onFatalError)
             throws IOException {
         this.tuning = tuning;
+        this.recentEntries = new RecentEntries(tuning.recentEntryBytes());
         this.endListener = endListener;
         this.onFatalError = onFatalError;
         this.writeDescription = "Writing the log in " + directory;

@@ -49,7 +49,12 @@ final class TestReplica {
                     states,
                     Collections.nCopies(options.groupCount(), eventLoop),
                     fatalError::complete,
-                    new Tuning(disk, TestCluster.SEGMENT_BYTES, TestCluster.SNAPSHOT_INTERVAL_BYTES, compressesAlways));
+                    new Tuning(
+                            disk,
+                            TestCluster.SEGMENT_BYTES,
+                            TestCluster.SNAPSHOT_INTERVAL_BYTES,
+                            /* recentEntryBytes= */ 8 << 20,
+                            compressesAlways));
         } catch (IOException e) {
             EventLoops.stopEventLoop(eventLoop);
             throw e;

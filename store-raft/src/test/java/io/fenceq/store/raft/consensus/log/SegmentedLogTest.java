@@ -221,7 +221,10 @@ final class SegmentedLogTest {
 
     private SegmentedLog openLog(Disk disk) throws IOException {
         SegmentedLog log = new SegmentedLog(
-                directory, new Tuning(disk, SEGMENT_BYTES, Long.MAX_VALUE, false), lastEntry -> {}, fatalErrors::add);
+                directory,
+                new Tuning(disk, SEGMENT_BYTES, Long.MAX_VALUE, /* recentEntryBytes= */ 8 << 20, false),
+                lastEntry -> {},
+                fatalErrors::add);
         log.finishRecovery();
         return log;
     }

@@ -304,7 +304,7 @@ final class GroupStorageTest {
         return new GroupContext(
                 0,
                 options,
-                new Tuning(disk, SEGMENT_BYTES, Long.MAX_VALUE, false),
+                new Tuning(disk, SEGMENT_BYTES, Long.MAX_VALUE, /* recentEntryBytes= */ 8 << 20, false),
                 new NodeIdentity(options, disk),
                 null,
                 null,

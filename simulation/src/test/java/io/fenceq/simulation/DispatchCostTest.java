@@ -1,5 +1,7 @@
 package io.fenceq.simulation;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.fenceq.core.proto.OwnerFrame;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -64,6 +66,30 @@ class DispatchCostTest {
         Counts counts = new LocalityProbe(settings).measure();
 
         assertTrue(counts.divideByTasks(counts.peerFrameCount) < maxPeerFrames, counts::toString);
+    }
+
+    /** Each pool has one worker for every two owners of its queues, and the tasks keep nearly all slots busy. */
+    @Test
+    void rarelyRequestsCreditsThatOtherBrokersDecline() {
+        var settings = new Settings();
+        settings.brokerCount = 16;
+        settings.queueCount = 1;
+        settings.partitionCount = 48;
+        settings.keyCountPerQueue = 1_000_000;
+        settings.workerCount = 8;
+        settings.slotCount = 3;
+        settings.handlerNanos = 900 * MILLI;
+        settings.ratePerSecond = 20;
+        settings.warmUpNanos = 30 * SECOND;
+        var probe = new LocalityProbe(settings);
+        var requestCount = new AtomicInteger();
+        probe.cluster.getNetwork().setFrameObserver((from, to, frame) -> {
+            if (frame instanceof OwnerFrame ownerFrame) requestCount.addAndGet(ownerFrame.getCreditRequestsCount());
+        });
+
+        probe.scheduler.runFor(30 * SECOND);
+
+        assertTrue(requestCount.get() < 30 * settings.ratePerSecond, "requestCount=" + requestCount);
     }
 
     /** The only partition needs about two thirds of all slots, and its broker has one third. */

@@ -1,5 +1,9 @@
 package io.fenceq.core.membership;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.math.IntMath;
@@ -31,7 +35,15 @@ public final class Placement {
 
     private static final int MAX_MEAN_WITNESS_COUNT = 16;
 
-    static final Placement EMPTY = new Placement(List.of(), new StoreLayout(0, 1, List.of()), Map.of());
+    static final Placement EMPTY = new Placement(List.of(), new StoreLayout(0, 1, List.of()), null);
+
+    /** What follows from one member alone. The next placement reuses it if the member has not changed. */
+    private record Entry(Peer peer, Candidate candidate, List<OwnerThread> threads) {
+        static Entry of(Member member, StoreLayout layout) {
+            Peer peer = Peer.decode(member);
+            return new Entry(peer, Candidate.of(peer, layout.groupCount()), peer.listOwnerThreads());
+        }
+    }
 
     /** All members, sorted by name. */
     final List<Peer> peers;
@@ -48,15 +60,24 @@ public final class Placement {
     private final Map<Integer, ShardTransfer> latestTransfersByShard = new HashMap<>();
     // The hash costs shards times brokers, and most views change only a placement state.
     private final Map<List<Candidate>, int[]> ownerIndexesByCandidates = new HashMap<>();
-    private final Map<Long, List<OwnerThread>> threadsByIncarnation = new HashMap<>();
+    private final Long2ObjectMap<Entry> entriesByIncarnation;
     private final OwnerThread[] ownersByShard;
 
-    private Placement(List<Member> members, StoreLayout layout, Map<List<Candidate>, int[]> knownOwnerIndexes) {
+    /** {@code previous} has equal locations. */
+    private Placement(List<Member> members, StoreLayout layout, @Nullable Placement previous) {
         int shardCount = layout.getShardCount();
         this.layout = layout;
-        peers = members.stream().map(Peer::decode).toList();
+        Map<List<Candidate>, int[]> knownOwnerIndexes = previous == null ? Map.of() : previous.ownerIndexesByCandidates;
+        entriesByIncarnation = new Long2ObjectOpenHashMap<>(members.size());
+        List<Peer> decodedPeers = new ArrayList<>(members.size());
+        for (Member member : members) {
+            Entry entry = previous == null ? null : previous.entriesByIncarnation.get(member.incarnation());
+            if (entry == null || !entry.peer.member().equals(member)) entry = Entry.of(member, layout);
+            entriesByIncarnation.put(member.incarnation(), entry);
+            decodedPeers.add(entry.peer);
+        }
+        peers = decodedPeers;
         for (Peer peer : peers) {
-            threadsByIncarnation.put(peer.getIncarnation(), peer.listOwnerThreads());
             for (ShardTransfer transfer : peer.state().getTransfersList()) {
                 latestTransfersByShard.merge(
                         transfer.getShard(), transfer, (a, b) -> b.getViewVersion() > a.getViewVersion() ? b : a);
@@ -77,8 +98,8 @@ public final class Placement {
         if (peers.isEmpty()) return;
 
         Peer[] owners = assignShards(candidates, knownOwnerIndexes);
-        Peer[] substitutes = assignShards(
-                filterUnlessEmpty(candidates, peer -> peer.state().getWithheldStepCount() == 0), knownOwnerIndexes);
+        List<Peer> settled = filterUnlessEmpty(candidates, peer -> peer.state().getWithheldStepCount() == 0);
+        Peer[] substitutes = settled.size() == candidates.size() ? owners : assignShards(settled, knownOwnerIndexes);
         for (int shard = 0; shard < shardCount; shard++) {
             boolean isWithheld = getStep(shard) < owners[shard].state().getWithheldStepCount();
             if (isWithheld) owners[shard] = substitutes[shard];
@@ -93,8 +114,8 @@ public final class Placement {
 
     /** Returns the placement of {@code members}. It equals that of any other instance, but may be faster. */
     Placement computeNext(List<Member> members, StoreLayout layout) {
-        boolean hasEqualLocations = layout.locations().equals(this.layout.locations());
-        return new Placement(members, layout, hasEqualLocations ? ownerIndexesByCandidates : Map.of());
+        boolean hasEqualLocations = layout.locations().equals(this.layout.locations()) && layout.groupCount() == this.layout.groupCount();
+        return new Placement(members, layout, hasEqualLocations ? this : null);
     }
 
     /** Returns null if there are no members. */
@@ -109,7 +130,8 @@ public final class Placement {
     }
 
     List<OwnerThread> listOwnerThreads(Member member) {
-        return threadsByIncarnation.getOrDefault(member.incarnation(), List.of());
+        Entry entry = entriesByIncarnation.get(member.incarnation());
+        return entry == null ? List.of() : entry.threads;
     }
 
     /**
@@ -197,20 +219,20 @@ public final class Placement {
 
     private Peer[] assignShards(List<Peer> eligiblePeers, Map<List<Candidate>, int[]> knownOwnerIndexes) {
         List<Peer> peers = PreferredZones.selectPeers(eligiblePeers);
-        List<Candidate> hashInputs = peers.stream().map(Candidate::of).toList();
+        List<Candidate> hashInputs = peers.stream().map(peer -> entriesByIncarnation.get(peer.getIncarnation()).candidate).toList();
         int[] ownerIndexes = ownerIndexesByCandidates.computeIfAbsent(hashInputs, key -> {
             int[] known = knownOwnerIndexes.get(key);
             return known != null ? known : RendezvousHash.assignShards(key, layout);
         });
-        Map<Long, Peer> peersByNameHash = new HashMap<>();
-        for (Peer peer : peers)
-            peersByNameHash.put(RendezvousHash.hashName(peer.member().name()), peer);
         Peer[] owners = new Peer[ownersByShard.length];
-        for (int shard = 0; shard < owners.length; shard++) {
-            ShardTransfer transfer = latestTransfersByShard.get(shard);
-            Peer target = transfer == null ? null : peersByNameHash.get(transfer.getTargetNameHash());
-            owners[shard] = target != null ? target : peers.get(ownerIndexes[shard]);
-        }
+        Arrays.setAll(owners, shard -> peers.get(ownerIndexes[shard]));
+        if (latestTransfersByShard.isEmpty()) return owners;
+        Long2ObjectMap<Peer> peersByNameHash = new Long2ObjectOpenHashMap<>(peers.size());
+        for (int index = 0; index < peers.size(); index++) peersByNameHash.put(hashInputs.get(index).nameHash(), peers.get(index));
+        latestTransfersByShard.forEach((shard, transfer) -> {
+            if (shard >= 0 && shard < owners.length)
+                owners[shard] = peersByNameHash.getOrDefault(transfer.getTargetNameHash(), owners[shard]);
+        });
         return owners;
     }
 

@@ -1,5 +1,7 @@
 package io.fenceq.core.membership;
 
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.StoreLayout;
 import java.nio.charset.StandardCharsets;
@@ -10,15 +12,20 @@ import java.util.List;
 final class RendezvousHash {
     static final double MAX_LOAD_FACTOR = 1.25;
 
+    private static final int MAX_AFFINITY = 2;
+
     /** {@code claimedGroup} is -1 if there is none. */
-    record Candidate(String name, int claimedGroup, List<Integer> nearGroups) {
-        static Candidate of(Peer peer) {
-            return new Candidate(
-                    peer.member().name(), peer.getClaimedGroup(), peer.state().getNearGroupsList());
+    record Candidate(long nameHash, int claimedGroup, BitSet nearGroups) {
+        static Candidate of(Peer peer, int groupCount) {
+            var nearGroups = new BitSet();
+            for (int group : peer.state().getNearGroupsList()) {
+                if (group >= 0 && group < groupCount) nearGroups.set(group);
+            }
+            return new Candidate(hashName(peer.member().name()), peer.getClaimedGroup(), nearGroups);
         }
 
         private int getAffinity(int group) {
-            return group == claimedGroup ? 2 : nearGroups.contains(group) ? 1 : 0;
+            return group == claimedGroup ? MAX_AFFINITY : nearGroups.get(group) ? 1 : 0;
         }
     }
 
@@ -35,38 +42,49 @@ final class RendezvousHash {
     static int[] assignShards(List<Candidate> candidates, StoreLayout layout) {
         int shardCount = layout.getShardCount();
         long[] seeds = candidates.stream()
-                .mapToLong(candidate -> hashName(candidate.name()))
+                .mapToLong(Candidate::nameHash)
                 .toArray();
-        int[][] affinitiesByGroup = new int[layout.groupCount()][];
-        Arrays.setAll(
-                affinitiesByGroup,
-                group -> candidates.stream()
-                        .mapToInt(candidate -> candidate.getAffinity(group))
-                        .toArray());
+        int[][][] tiersByGroup = new int[layout.groupCount()][MAX_AFFINITY + 1][];
         double meanLoad = (double) shardCount / seeds.length;
         // Rounded up: if most brokers are full, each moved shard displaces others.
         int maxLoad = (int) Math.ceil(MAX_LOAD_FACTOR * meanLoad);
         int[] loads = new int[seeds.length];
         int[] ownerIndexes = new int[shardCount];
         for (int shard = 0; shard < shardCount; shard++) {
-            long shardHash = mixBits(shard + 1L);
+            int group = layout.getGroup(shard);
+            int[][] tiers = tiersByGroup[group];
             int bestIndex = -1;
-            long bestScore = Long.MIN_VALUE;
-            int bestAffinity = 0;
-            int[] affinities = affinitiesByGroup[layout.getGroup(shard)];
-            for (int i = 0; i < seeds.length; i++) {
-                long score = mixBits(seeds[i] ^ shardHash);
-                boolean isBetter = affinities[i] == bestAffinity ? score >= bestScore : affinities[i] > bestAffinity;
-                if (isBetter && loads[i] < maxLoad) {
-                    bestAffinity = affinities[i];
-                    bestIndex = i;
-                    bestScore = score;
-                }
+            // The group's claimants nearly always have capacity, so the cost per shard does not grow with the other brokers.
+            for (int affinity = MAX_AFFINITY; bestIndex < 0; affinity--) {
+                if (tiers[affinity] == null) tiers[affinity] = listTier(candidates, group, affinity);
+                bestIndex = findBestIndex(tiers[affinity], mixBits(shard + 1L), seeds, loads, maxLoad);
             }
             loads[bestIndex]++;
             ownerIndexes[shard] = bestIndex;
         }
         return ownerIndexes;
+    }
+
+    private static int[] listTier(List<Candidate> candidates, int group, int affinity) {
+        var indexes = new IntArrayList();
+        for (int index = 0; index < candidates.size(); index++) {
+            if (candidates.get(index).getAffinity(group) == affinity) indexes.add(index);
+        }
+        return indexes.toIntArray();
+    }
+
+    /** Returns the one of {@code indexes} with the highest score among those below {@code maxLoad}, or -1. */
+    private static int findBestIndex(int[] indexes, long shardHash, long[] seeds, int[] loads, int maxLoad) {
+        int bestIndex = -1;
+        long bestScore = Long.MIN_VALUE;
+        for (int index : indexes) {
+            long score = mixBits(seeds[index] ^ shardHash);
+            if (score >= bestScore && loads[index] < maxLoad) {
+                bestIndex = index;
+                bestScore = score;
+            }
+        }
+        return bestIndex;
     }
 
     /** The SplitMix64 finalizer. It runs once per shard and broker, where a Guava hash would allocate. */

@@ -1,5 +1,6 @@
 package io.fenceq.core.owner;
 
+import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.SECOND;
 
@@ -29,6 +30,12 @@ final class Prefetcher {
 
     /** Gives the workers of other brokers some tasks, but too few to affect the 99th percentile of latency. */
     private static final int HAND_OUTS_PER_RANDOM_REQUEST = 128;
+
+    // A declined request to another broker adds 1 to a score, and a granted one takes this away. So the score rises
+    // while under a fifth succeed, and at its maximum only one in so many occasions leads to a request.
+    private static final int DECLINES_PER_GRANT = 4;
+    private static final int MAX_DECLINE_SCORE = 16;
+    private static final int OCCASIONS_PER_TRIAL = 8;
 
     /** The credits from the gateways of this broker, or from those of all others. */
     private static final class Supply {
@@ -61,6 +68,7 @@ final class Prefetcher {
     private final Supply remote = new Supply();
     private long decayNanos;
     private int remoteRequestBudget;
+    private int declineScore;
     private int handOutsSinceRandomRequest;
     private long localLeasesInSequence;
 
@@ -140,6 +148,10 @@ final class Prefetcher {
         // A pool that has subscribed again can answer a request to its earlier subscriber.
         if (offer.getIsAnswer() && subscriber.isAnswerPending) {
             dispatcher.getLatency(subscriber.isLocal()).recordLatency(getNanos() - subscriber.requestNanos);
+            if (!subscriber.isLocal()) {
+                declineScore += supply.prefetchedCredits == 0 ? 1 : -DECLINES_PER_GRANT;
+                declineScore = Ints.constrainToRange(declineScore, 0, MAX_DECLINE_SCORE);
+            }
             endRequest(subscriber);
             supply.burstThreshold = supply.prefetchedCredits / 2;
         } else if (subscriber.spareCredits > 0) {
@@ -187,6 +199,8 @@ final class Prefetcher {
      * brokers' gateways, whose owners would then do the same. See journal/dispatch.md.
      */
     private void requestRemoteCredits() {
+        if (remoteRequestBudget > 0 && declineScore == MAX_DECLINE_SCORE)
+            remoteRequestBudget = dispatcher.context.random.nextInt(OCCASIONS_PER_TRIAL) == 0 ? 1 : 0;
         if (remoteRequestBudget == 0) return;
         double leaseCount = Math.min(countRecentLeases(), OVERFLOW_BURST_FACTOR * remote.recentLeaseCount);
         int minCredits = Math.max(

@@ -9,20 +9,22 @@ import java.util.stream.IntStream;
 enum NamePattern {
     /** Each pool subscribes to the prefix of its own namespace, as in {@code bench}. */
     NAMESPACES,
+    /** The same, but all queues of one namespace are created before those of the next. */
+    SEQUENTIAL,
     /** Each pool lists the exact names of its queues. */
     LISTS,
-    /** All queues are in one namespace, and take the shards in random order. So each pool's prefix is at most owners. */
+    /** Each queue is its own namespace, so they take all shards round-robin, in random order, as in a store of release 0.4.1. */
     FLAT,
     /** Every worker subscribes to {@code *}. */
     WILDCARD;
 
     String getQueueName(Workload workload, int queueIndex) {
-        return getPrefix(queueIndex % workload.workers().poolCount()) + queueIndex;
+        return getPrefix(queueIndex % workload.workers().poolCount()) + queueIndex + (this == FLAT ? ".queue" : "");
     }
 
     List<String> listSelectors(Workload workload, int poolIndex) {
         return switch (this) {
-            case NAMESPACES, FLAT -> List.of(getPrefix(poolIndex) + "*");
+            case NAMESPACES, SEQUENTIAL, FLAT -> List.of(getPrefix(poolIndex) + "*");
             case WILDCARD -> List.of("*");
             case LISTS ->
                 IntStream.iterate(
@@ -35,7 +37,7 @@ enum NamePattern {
     }
 
     private String getPrefix(int poolIndex) {
-        return "cost.p" + poolIndex + (this == FLAT ? "-" : ".");
+        return "cost.p" + poolIndex + ".";
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.fenceq.tools.cost;
 
+import java.util.Comparator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
@@ -74,6 +75,7 @@ final class SimulatedLoad {
         // In index order, a round-robin placement gives a pool only every n-th shard.
         if (namePattern == NamePattern.FLAT)
             Collections.shuffle(indexes, new Random(scheduler.getRandom().nextLong()));
+        if (namePattern == NamePattern.SEQUENTIAL) indexes.sort(Comparator.comparingInt(index -> index % workload.workers().poolCount()));
         for (int index : indexes) {
             Request.Builder request = Request.newBuilder();
             request.getCreateQueueBuilder()

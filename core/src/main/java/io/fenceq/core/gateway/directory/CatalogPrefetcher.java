@@ -42,9 +42,10 @@ public final class CatalogPrefetcher {
         return routes;
     }
 
-    /** In a large cluster, a page has hardly any route for a gateway that gets only the enqueues of its own shards. */
+    /** In a large cluster, a page has hardly any route for a gateway that gets only the enqueues of its own shards, unless the queues share a group. */
     void recordMiss(QueueRoute route) {
-        if (!router.membership.hasFullMesh() && hasLocalPartition(route)) return;
+        boolean isGroupShared = route.groupId() != route.queueId();
+        if (!router.membership.hasFullMesh() && !isGroupShared && hasLocalPartition(route)) return;
         if (++missCount < MISSES_PER_PAGE || router.context.getNanos() < nextPageNanos) return;
         missCount = 0;
         var call = new Call(router.context, Principal.ANONYMOUS, failure -> {});

@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the shards of a new ordering group. A namespace is a queue name up to its last dot. It takes further shards
- * round-robin until its share of all shards equals its share of all partitions, and then reuses its own. So one namespace
- * fills the cluster, and each of twenty lies on a twentieth of it. Only performance depends on these rows, so nothing
- * rebuilds them after a loss. See journal/namespaces.md.
+ * round-robin until its share of all shards equals its share of all partitions, and then reuses its own. Groups of one
+ * partition take those shards in blocks, and fill each block first, because further namespaces may be created later.
+ *
+ * <p>Only performance depends on these rows, so nothing rebuilds them after a loss. See journal/namespaces.md.
  */
 public final class GroupPlacement {
     /** A namespace with few queues can still have most of the load. */
     static final int MIN_SHARD_COUNT = 16;
+
+    /** A prime, so that the first queues of successive blocks lie in different store groups. */
+    static final int SHARDS_PER_BLOCK = 61;
+
+    static final int GROUPS_PER_BLOCK = 2_048;
 
     private GroupPlacement() {}
 
@@ -43,18 +49,36 @@ public final class GroupPlacement {
         catalog.setPartitionCount(catalog.getPartitionCount() + partitionCount);
         long shareShardCount = LongMath.divide(
                 shardCount * namespace.getPartitionCount(), catalog.getPartitionCount(), RoundingMode.HALF_UP);
-        BitSet shards = BitSet.valueOf(namespace.getShards().asReadOnlyByteBuffer());
-        if (shards.cardinality() < Math.max(MIN_SHARD_COUNT, shareShardCount)) {
+        BitSet shards = decodeShards(namespace.getShards());
+        BitSet block = decodeShards(namespace.getBlockShards());
+        if (namespace.getBlockGroupCount() == GROUPS_PER_BLOCK) {
+            block.clear();
+            namespace.clearBlockGroupCount();
+        }
+        if (partitionCount == 1 && block.cardinality() == SHARDS_PER_BLOCK) {
+            group.setFirstShard(findNextShard(block, namespace.getNextShard()));
+            namespace.setBlockGroupCount(namespace.getBlockGroupCount() + 1);
+        } else if (shards.cardinality() >= Math.max(MIN_SHARD_COUNT, shareShardCount)) {
+            group.setFirstShard(findNextShard(shards, namespace.getNextShard()));
+        } else {
             group.setFirstShard(catalog.getNextShard());
             catalog.setNextShard((catalog.getNextShard() + partitionCount) % shardCount);
-        } else {
-            int nextShard = shards.nextSetBit(namespace.getNextShard());
-            group.setFirstShard(nextShard >= 0 ? nextShard : shards.nextSetBit(0));
+            if (partitionCount == 1) block.set(group.getFirstShard());
         }
         addShards(group.build(), shardCount, shards);
         namespace
                 .setShards(ByteString.copyFrom(shards.toByteArray()))
+                .setBlockShards(ByteString.copyFrom(block.toByteArray()))
                 .setNextShard((group.getFirstShard() + partitionCount) % shardCount);
+    }
+
+    private static BitSet decodeShards(ByteString bitmap) {
+        return BitSet.valueOf(bitmap.asReadOnlyByteBuffer());
+    }
+
+    private static int findNextShard(BitSet shards, int fromShard) {
+        int shard = shards.nextSetBit(fromShard);
+        return shard >= 0 ? shard : shards.nextSetBit(0);
     }
 
     /** Returns the row of a namespace without {@code group}. A group of an earlier release was never counted. */

@@ -24,13 +24,35 @@ class GroupPlacementTest {
     private final Map<ByteString, NamespaceRecord.Builder> namespacesByKey = new HashMap<>();
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 6, 48})
-    void oneNamespaceTakesAllShardsRoundRobin(int partitionCount) {
+    @ValueSource(ints = {2, 6, 48})
+    void partitionedGroupsOfOneNamespaceTakeAllShardsRoundRobin(int partitionCount) {
         for (int index = 0; index < 3_000; index++) {
             assertEquals(
                     index * partitionCount % SHARD_COUNT,
                     placeGroup("payments." + index, partitionCount).getFirstShard());
         }
+    }
+
+    @Test
+    void oneLargeNamespaceFillsAllShardsEvenly() {
+        int[] groupCountsByShard = new int[SHARD_COUNT];
+        for (int index = 0; index < 100_000; index++) groupCountsByShard[placeGroup("payments." + index, 1).getFirstShard()]++;
+
+        IntSummaryStatistics groupCounts = Arrays.stream(groupCountsByShard).summaryStatistics();
+        assertTrue(groupCounts.getMin() >= 60 && groupCounts.getMax() <= 105, groupCounts::toString);
+    }
+
+    @Test
+    void namespacesThatAreFilledOneAfterAnotherEachTakeAtMostABlock() {
+        var usedShards = new BitSet();
+        for (int namespace = 0; namespace < 20; namespace++) {
+            var shards = new BitSet();
+            for (int index = 0; index < 2_000; index++) shards.set(placeGroup("p" + namespace + "." + index, 1).getFirstShard());
+            assertTrue(shards.cardinality() <= GroupPlacement.SHARDS_PER_BLOCK, shards::toString);
+            usedShards.or(shards);
+        }
+
+        assertEquals(SHARD_COUNT, usedShards.cardinality());
     }
 
     @Test

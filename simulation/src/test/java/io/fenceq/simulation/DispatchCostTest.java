@@ -1,14 +1,14 @@
 package io.fenceq.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.fenceq.core.proto.OwnerFrame;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.proto.OwnerFrame;
 import io.fenceq.simulation.LocalityProbe.Counts;
 import io.fenceq.simulation.LocalityProbe.Settings;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,9 +1,5 @@
 package io.fenceq.core.membership;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.math.IntMath;
@@ -12,7 +8,11 @@ import io.fenceq.core.proto.ShardTransfer;
 import io.fenceq.store.Member;
 import io.fenceq.store.StoreLayout;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,7 +114,8 @@ public final class Placement {
 
     /** Returns the placement of {@code members}. It equals that of any other instance, but may be faster. */
     Placement computeNext(List<Member> members, StoreLayout layout) {
-        boolean hasEqualLocations = layout.locations().equals(this.layout.locations()) && layout.groupCount() == this.layout.groupCount();
+        boolean hasEqualLocations =
+                layout.locations().equals(this.layout.locations()) && layout.groupCount() == this.layout.groupCount();
         return new Placement(members, layout, hasEqualLocations ? this : null);
     }
 
@@ -219,7 +220,9 @@ public final class Placement {
 
     private Peer[] assignShards(List<Peer> eligiblePeers, Map<List<Candidate>, int[]> knownOwnerIndexes) {
         List<Peer> peers = PreferredZones.selectPeers(eligiblePeers);
-        List<Candidate> hashInputs = peers.stream().map(peer -> entriesByIncarnation.get(peer.getIncarnation()).candidate).toList();
+        List<Candidate> hashInputs = peers.stream()
+                .map(peer -> entriesByIncarnation.get(peer.getIncarnation()).candidate)
+                .toList();
         int[] ownerIndexes = ownerIndexesByCandidates.computeIfAbsent(hashInputs, key -> {
             int[] known = knownOwnerIndexes.get(key);
             return known != null ? known : RendezvousHash.assignShards(key, layout);
@@ -228,7 +231,8 @@ public final class Placement {
         Arrays.setAll(owners, shard -> peers.get(ownerIndexes[shard]));
         if (latestTransfersByShard.isEmpty()) return owners;
         Long2ObjectMap<Peer> peersByNameHash = new Long2ObjectOpenHashMap<>(peers.size());
-        for (int index = 0; index < peers.size(); index++) peersByNameHash.put(hashInputs.get(index).nameHash(), peers.get(index));
+        for (int index = 0; index < peers.size(); index++)
+            peersByNameHash.put(hashInputs.get(index).nameHash(), peers.get(index));
         latestTransfersByShard.forEach((shard, transfer) -> {
             if (shard >= 0 && shard < owners.length)
                 owners[shard] = peersByNameHash.getOrDefault(transfer.getTargetNameHash(), owners[shard]);

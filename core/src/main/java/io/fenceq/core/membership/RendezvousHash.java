@@ -1,11 +1,10 @@
 package io.fenceq.core.membership;
 
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.hash.Hashing;
 import io.fenceq.store.StoreLayout;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Rendezvous hashing with a bounded number of shards per broker. Affinity for a shard's store group outranks the hash. */
@@ -41,9 +40,7 @@ final class RendezvousHash {
     /** Returns, for each shard, its owner's index in {@code candidates}, which is not empty. */
     static int[] assignShards(List<Candidate> candidates, StoreLayout layout) {
         int shardCount = layout.getShardCount();
-        long[] seeds = candidates.stream()
-                .mapToLong(Candidate::nameHash)
-                .toArray();
+        long[] seeds = candidates.stream().mapToLong(Candidate::nameHash).toArray();
         int[][][] tiersByGroup = new int[layout.groupCount()][MAX_AFFINITY + 1][];
         double meanLoad = (double) shardCount / seeds.length;
         // Rounded up: if most brokers are full, each moved shard displaces others.
@@ -54,7 +51,8 @@ final class RendezvousHash {
             int group = layout.getGroup(shard);
             int[][] tiers = tiersByGroup[group];
             int bestIndex = -1;
-            // The group's claimants nearly always have capacity, so the cost per shard does not grow with the other brokers.
+            // The group's claimants nearly always have capacity, so the cost per shard does not grow with the other
+            // brokers.
             for (int affinity = MAX_AFFINITY; bestIndex < 0; affinity--) {
                 if (tiers[affinity] == null) tiers[affinity] = listTier(candidates, group, affinity);
                 bestIndex = findBestIndex(tiers[affinity], mixBits(shard + 1L), seeds, loads, maxLoad);

@@ -83,8 +83,8 @@ final class CatalogWatches {
         Shard openCatalog = findOpenCatalog();
         if (openCatalog == null) return;
         if (!owner.membership.hasFullMesh()) {
-            openCatalog.operations.execute(new SelectedShardsOperation(
-                    openCatalog, listSelectors(subscription), shards -> completeWatch(subscription, watch, shards)));
+            SelectedShardsOperation.findShards(
+                    openCatalog, listSelectors(subscription), shards -> completeWatch(subscription, watch, shards));
         } else {
             // Most prefixes are at most of so few brokers, so a scan would gain nothing.
             watch.hasSkippedScan = true;

@@ -1,9 +1,9 @@
 package io.fenceq.core.owner;
 
-import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.SECOND;
 
+import com.google.common.primitives.Ints;
 import io.fenceq.core.proto.CreditOffer;
 import io.fenceq.core.proto.CreditRequest;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package io.fenceq.tools.cost;
 
-import java.util.Comparator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.simulation.runtime.Scheduler.MILLI;
@@ -24,6 +23,7 @@ import io.fenceq.verification.workload.ArrivalSchedule;
 import io.fenceq.verification.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,9 @@ final class SimulatedLoad {
         // In index order, a round-robin placement gives a pool only every n-th shard.
         if (namePattern == NamePattern.FLAT)
             Collections.shuffle(indexes, new Random(scheduler.getRandom().nextLong()));
-        if (namePattern == NamePattern.SEQUENTIAL) indexes.sort(Comparator.comparingInt(index -> index % workload.workers().poolCount()));
+        if (namePattern == NamePattern.SEQUENTIAL)
+            indexes.sort(
+                    Comparator.comparingInt(index -> index % workload.workers().poolCount()));
         for (int index : indexes) {
             Request.Builder request = Request.newBuilder();
             request.getCreateQueueBuilder()

@@ -25,11 +25,16 @@ public final class SelectedShardsOperation extends Operation {
     private String pageToken = "";
     private int queueCount;
 
-    public SelectedShardsOperation(Shard catalog, List<String> selectors, Consumer<BitSet> onShards) {
+    private SelectedShardsOperation(Shard catalog, List<String> selectors, Consumer<BitSet> onShards) {
         super(catalog.operations);
         this.onShards = onShards;
         shardCount = catalog.context.layout.getShardCount();
         remainingSelectors = new ArrayDeque<>(selectors);
+    }
+
+    /** Does not call {@code onShards} if {@code catalog} closes first. */
+    public static void findShards(Shard catalog, List<String> selectors, Consumer<BitSet> onShards) {
+        catalog.operations.execute(new SelectedShardsOperation(catalog, selectors, onShards));
     }
 
     @Override

@@ -36,7 +36,8 @@ class GroupPlacementTest {
     @Test
     void oneLargeNamespaceFillsAllShardsEvenly() {
         int[] groupCountsByShard = new int[SHARD_COUNT];
-        for (int index = 0; index < 100_000; index++) groupCountsByShard[placeGroup("payments." + index, 1).getFirstShard()]++;
+        for (int index = 0; index < 100_000; index++)
+            groupCountsByShard[placeGroup("payments." + index, 1).getFirstShard()]++;
 
         IntSummaryStatistics groupCounts = Arrays.stream(groupCountsByShard).summaryStatistics();
         assertTrue(groupCounts.getMin() >= 60 && groupCounts.getMax() <= 105, groupCounts::toString);
@@ -47,7 +48,8 @@ class GroupPlacementTest {
         var usedShards = new BitSet();
         for (int namespace = 0; namespace < 20; namespace++) {
             var shards = new BitSet();
-            for (int index = 0; index < 2_000; index++) shards.set(placeGroup("p" + namespace + "." + index, 1).getFirstShard());
+            for (int index = 0; index < 2_000; index++)
+                shards.set(placeGroup("p" + namespace + "." + index, 1).getFirstShard());
             assertTrue(shards.cardinality() <= GroupPlacement.SHARDS_PER_BLOCK, shards::toString);
             usedShards.or(shards);
         }

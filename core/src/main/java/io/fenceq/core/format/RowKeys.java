@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowKeys {
     /**
      * Version 2 adds {@link RecordCopies}. Version 3 adds tables and fields that an earlier broker would ignore. Version 4
-     * adds the rows of {@code KeyFilters}, which an earlier broker would not maintain.
+     * adds combined tasks, and the rows of {@code KeyFilters}, which an earlier broker would not maintain.
      */
     public static final int FORMAT_VERSION = 4;
 

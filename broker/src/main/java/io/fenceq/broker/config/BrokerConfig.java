@@ -2,9 +2,12 @@ package io.fenceq.broker.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import io.fenceq.core.membership.BrokerLocation;
 import io.fenceq.core.membership.OwnerThread;
 import io.fenceq.transport.Addresses;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ public record BrokerConfig(
     private static final Pattern WILDCARD_HOST_PATTERN = Pattern.compile("[0.:]+");
     private static final int MAX_CLIENT_THREAD_COUNT = 256;
     private static final int MAX_DEFAULT_THREAD_COUNT = 4;
+    /** For one client thread and one owner thread, which leaves a core to a store node. */
+    private static final int CORES_PER_THREAD = 3;
+
     private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(10);
 
     public BrokerConfig {
@@ -91,16 +97,14 @@ public record BrokerConfig(
                 /* isKeptWhenSlow= */ false);
     }
 
-    /**
-     * Returns the default number of client threads, and again of owner threads. They leave a third of the cores to a store node,
-     * and are few, because each wake-up costs more CPU than the messages that it handles.
-     */
-    public static int computeThreadCount(int coreCount) {
-        return Math.min(MAX_DEFAULT_THREAD_COUNT, (coreCount + 2) / 3);
+    /** The default threads are few, because each wake-up costs more CPU than the messages that it handles. */
+    public static int computeClientThreadCount(int coreCount) {
+        return Ints.constrainToRange(coreCount / CORES_PER_THREAD, 1, MAX_DEFAULT_THREAD_COUNT);
     }
 
-    public static int getDefaultThreadCount() {
-        return computeThreadCount(Runtime.getRuntime().availableProcessors());
+    /** A task costs its owner about twice as much as its gateway. */
+    public static int computeOwnerThreadCount(int coreCount) {
+        return Math.min(IntMath.divide(coreCount, CORES_PER_THREAD, RoundingMode.UP), MAX_DEFAULT_THREAD_COUNT);
     }
 
     public static long getDefaultBufferBudgetBytes() {

@@ -76,7 +76,8 @@ public final class BrokerCommand implements Callable<Integer> {
     String advertisedHost;
 
     @Option(names = "--client-threads", paramLabel = "N", description = "Threads for client connections.")
-    int clientThreadCount = BrokerConfig.getDefaultThreadCount();
+    int clientThreadCount =
+            BrokerConfig.computeClientThreadCount(Runtime.getRuntime().availableProcessors());
 
     @Option(
             names = "--owner-threads",
@@ -148,7 +149,11 @@ public final class BrokerCommand implements Callable<Integer> {
                 Duration.ofMillis(batchMillis),
                 parseLocation(),
                 requireNonNullElse(
-                        ownerThreadCount, location.database() == null ? BrokerConfig.getDefaultThreadCount() : 1),
+                        ownerThreadCount,
+                        location.database() == null
+                                ? BrokerConfig.computeOwnerThreadCount(
+                                        Runtime.getRuntime().availableProcessors())
+                                : 1),
                 node.isKeptWhenSlow);
         node.logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();

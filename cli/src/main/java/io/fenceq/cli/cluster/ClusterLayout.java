@@ -51,8 +51,8 @@ public final class ClusterLayout {
         int nodeCount = options.brokerCount() + storeCount;
         List<String> brokerJava = NodeJvm.createJavaCommand(nodeCount, ClusterNode.BROKER_ROLE);
         List<String> storeJava = NodeJvm.createJavaCommand(nodeCount, ClusterNode.STORE_ROLE);
-        int threadCount = BrokerConfig.computeThreadCount(Ints.constrainToRange(
-                Runtime.getRuntime().availableProcessors() / options.brokerCount(), 1, MAX_CORES_PER_BROKER));
+        int coreCount = Ints.constrainToRange(
+                Runtime.getRuntime().availableProcessors() / options.brokerCount(), 1, MAX_CORES_PER_BROKER);
         Path directory = options.dataDirectory();
         List<ClusterNode> stores = new ArrayList<>();
         for (ReplicaSet set : sets) {
@@ -71,9 +71,12 @@ public final class ClusterLayout {
                     firstStoreHttpPort + index));
         }
         List<String> command = new ArrayList<>(brokerJava);
-        command.addAll(List.of(ClusterNode.BROKER_ROLE, "--client-threads=" + threadCount, "--warm-up-seconds=0"));
+        command.addAll(List.of(
+                ClusterNode.BROKER_ROLE,
+                "--client-threads=" + BrokerConfig.computeClientThreadCount(coreCount),
+                "--warm-up-seconds=0"));
         if (options.databaseUrl() == null) {
-            command.add("--owner-threads=" + threadCount);
+            command.add("--owner-threads=" + BrokerConfig.computeOwnerThreadCount(coreCount));
             command.add("--store=" + listSeeds(stores, options.storeCount()));
         } else {
             command.add("--store=" + options.databaseUrl());

@@ -3,8 +3,8 @@ package io.fenceq.core.admission;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.fenceq.core.call.CallTotals;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.CallTotals;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.metrics.CoreMetrics;

@@ -1,5 +1,6 @@
 package io.fenceq.core.call;
 
+import io.fenceq.core.common.CallTotals;
 import io.fenceq.core.lease.CommitOutput;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.ShardResponse;
@@ -50,7 +51,7 @@ public final class AnswerRun implements CommitOutput.Recipient {
     private void addCall(ShardCall call) {
         call.markAnswered();
         if (call.isEnqueue()) admissionListener = call.admissionListener;
-        totals.addCall(call);
+        call.addToTotals(totals);
         callIds.add(call.id);
     }
 

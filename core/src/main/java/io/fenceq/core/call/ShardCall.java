@@ -2,6 +2,7 @@ package io.fenceq.core.call;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.common.CallTotals;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
@@ -120,7 +121,7 @@ public final class ShardCall {
         markAnswered();
         boolean isSuccessful = response.hasResponse() && !response.getResponse().hasProblem();
         var totals = new CallTotals();
-        totals.addCall(this);
+        addToTotals(totals);
         if (shardListener != null) shardListener.onAnswered(totals, isSuccessful);
         if (admissionListener != null) admissionListener.onAnswered(totals, isSuccessful);
         responder.sendResponse(response.setId(id)
@@ -159,5 +160,18 @@ public final class ShardCall {
     void markAnswered() {
         checkState(!isAnswered, "the call with id=%s is answered twice", id);
         isAnswered = true;
+    }
+
+    void addToTotals(CallTotals totals) {
+        if (isEnqueue()) {
+            totals.enqueueCallCount++;
+            totals.enqueuedTaskCount += tasks.size();
+            totals.enqueueBytes += heapBytes;
+            totals.admissionCost += admissionCost;
+            return;
+        }
+        if (receipt != null) totals.receiptCount++;
+        else totals.otherCount++;
+        totals.otherBytes += heapBytes;
     }
 }

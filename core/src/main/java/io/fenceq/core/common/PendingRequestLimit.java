@@ -2,7 +2,6 @@ package io.fenceq.core.common;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.fenceq.core.call.CallTotals;
 import io.fenceq.core.metrics.CoreMetrics;
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;

@@ -3,8 +3,8 @@ package io.fenceq.core.owner;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.admission.EnqueueTarget;
-import io.fenceq.core.call.CallTotals;
 import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.common.CallTotals;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.PendingRequestLimit;
 import io.fenceq.core.common.Timers;

@@ -19,11 +19,19 @@ final class LeaseIndex {
     /** A removed task leaves a null element. A bucket has about one millisecond's leases. */
     private static final class Bucket {
         final List<@Nullable TaskRow> tasks = new ArrayList<>(1);
+        final long deadlineMillis;
         int taskCount;
         int firstIndex;
+
+        Bucket(long deadlineMillis) {
+            this.deadlineMillis = deadlineMillis;
+        }
     }
 
     private final Long2ObjectSortedMap<Bucket> bucketsByDeadline = new Long2ObjectRBTreeMap<>();
+
+    /** Consecutive tasks mostly have one deadline. It is in the map unless it is empty. */
+    private Bucket lastBucket = new Bucket(0);
 
     boolean isEmpty() {
         return bucketsByDeadline.isEmpty();
@@ -32,7 +40,7 @@ final class LeaseIndex {
     /** Returns false if {@code task} is present. Its deadline must not change until it is removed. */
     boolean add(TaskRow task) {
         if (task.leaseIndex >= 0) return false;
-        Bucket bucket = bucketsByDeadline.computeIfAbsent(task.record.deadlineMillis, deadlineMillis -> new Bucket());
+        Bucket bucket = getOrCreateBucket(task.record.deadlineMillis);
 
         task.leaseIndex = bucket.tasks.size();
         bucket.tasks.add(task);
@@ -43,7 +51,7 @@ final class LeaseIndex {
     /** Returns false if {@code task} is absent. */
     boolean remove(TaskRow task) {
         if (task.leaseIndex < 0) return false;
-        Bucket bucket = requireNonNull(bucketsByDeadline.get(task.record.deadlineMillis));
+        Bucket bucket = getOrCreateBucket(task.record.deadlineMillis);
         checkState(
                 task.equals(bucket.tasks.set(task.leaseIndex, null)),
                 "the deadline of leased taskId=%s has changed",
@@ -63,6 +71,7 @@ final class LeaseIndex {
     void clear() {
         forEach(task -> task.leaseIndex = -1);
         bucketsByDeadline.clear();
+        lastBucket = new Bucket(0);
     }
 
     void forEach(Consumer<TaskRow> action) {
@@ -71,5 +80,11 @@ final class LeaseIndex {
                 if (task != null) action.accept(task);
             }
         }
+    }
+
+    private Bucket getOrCreateBucket(long deadlineMillis) {
+        if (lastBucket.taskCount == 0 || lastBucket.deadlineMillis != deadlineMillis)
+            lastBucket = bucketsByDeadline.computeIfAbsent(deadlineMillis, Bucket::new);
+        return lastBucket;
     }
 }

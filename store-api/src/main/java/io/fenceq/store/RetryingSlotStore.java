@@ -1,5 +1,8 @@
 package io.fenceq.store;
 
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +15,13 @@ import java.util.function.Consumer;
 /** Calls {@code store} on {@code storeThread} for other threads. Repeating an operation is safe. */
 public record RetryingSlotStore(Store store, Executor storeThread) implements SlotStore {
     private static final long TIMEOUT_SECONDS = 60;
+    private static final long TIMEOUT_MILLIS = 1_000 * TIMEOUT_SECONDS;
     private static final long RETRY_INTERVAL_MILLIS = 100;
+
+    // A small write without a result is sent again long before the store's timeout, because a shard may be frozen meanwhile.
+    private static final long FIRST_RESEND_MILLIS = 50;
+    private static final int MAX_RESENT_BYTES = 64 << 10;
+    private static final int OPERATION_BYTES = 64;
 
     /** Waits as long as for a request, and then cancels {@code future}. */
     public static <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
@@ -42,12 +51,19 @@ public record RetryingSlotStore(Store store, Executor storeThread) implements Sl
     @Override
     public List<WriteResult> write(int group, List<WriteOperation> operations)
             throws IOException, InterruptedException {
-        return repeatRequest(callback -> store.write(group, operations, callback), WriteResult.UNKNOWN);
+        long byteCount = operations.stream()
+                .mapToLong(operation -> OPERATION_BYTES
+                        + (operation instanceof WriteOperation.Commit commit ? commit.mutations().getByteCount() : 0))
+                .sum();
+        return repeatRequest(
+                callback -> store.write(group, operations, callback),
+                WriteResult.UNKNOWN,
+                byteCount <= MAX_RESENT_BYTES ? FIRST_RESEND_MILLIS : TIMEOUT_MILLIS);
     }
 
     @Override
     public List<ReadResult> read(int group, List<ReadOperation> operations) throws IOException, InterruptedException {
-        return repeatRequest(callback -> store.read(group, operations, callback), ReadResult.UNAVAILABLE);
+        return repeatRequest(callback -> store.read(group, operations, callback), ReadResult.UNAVAILABLE, TIMEOUT_MILLIS);
     }
 
     @Override
@@ -55,17 +71,19 @@ public record RetryingSlotStore(Store store, Executor storeThread) implements Sl
         return awaitResult(CompletableFuture.supplyAsync(() -> store.isSpaceLow(group), storeThread));
     }
 
-    private <R> List<R> repeatRequest(Consumer<Consumer<List<R>>> sendRequest, R indefiniteResult)
+    /** Returns the first definite results. The wait for them doubles with each copy of the request. */
+    private <R> List<R> repeatRequest(Consumer<Consumer<List<R>>> sendRequest, R indefiniteResult, long firstWaitMillis)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-        while (true) {
-            CompletableFuture<List<R>> attempt = new CompletableFuture<>();
-            storeThread.execute(() -> sendRequest.accept(attempt::complete));
-            List<R> results = awaitResult(attempt);
-            if (!results.contains(indefiniteResult)) return results;
-            if (System.nanoTime() - deadlineNanos > 0) throw createTimeoutError();
-            Thread.sleep(RETRY_INTERVAL_MILLIS);
+        BlockingQueue<List<R>> responses = new LinkedBlockingQueue<>();
+        for (long waitMillis = firstWaitMillis; System.nanoTime() - deadlineNanos < 0; ) {
+            storeThread.execute(() -> sendRequest.accept(responses::add));
+            List<R> results = responses.poll(waitMillis, TimeUnit.MILLISECONDS);
+            if (results == null) waitMillis *= 2;
+            else if (results.contains(indefiniteResult)) Thread.sleep(RETRY_INTERVAL_MILLIS);
+            else return results;
         }
+        throw createTimeoutError();
     }
 
     private static IOException createTimeoutError() {

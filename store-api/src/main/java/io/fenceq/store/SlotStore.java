@@ -1,5 +1,13 @@
 package io.fenceq.store;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +30,35 @@ public interface SlotStore {
     }
 
     default LeaseRecord readLease(ShardLocation location) throws IOException, InterruptedException {
-        return readLeases(location.group(), List.of(location.slot())).get(0);
+        return Objects.requireNonNull(readLeases(List.of(location)).get(location));
     }
 
-    default List<LeaseRecord> readLeases(int group, List<Integer> slots) throws IOException, InterruptedException {
-        return write(group, slots.stream().map(WriteOperation::createLeaseProbe).toList()).stream()
-                .map(result -> ((WriteResult.Fenced) result).lease())
-                .toList();
+    /** Sends one request per group. */
+    default Map<ShardLocation, LeaseRecord> readLeases(Collection<ShardLocation> locations)
+            throws IOException, InterruptedException {
+        Map<Integer, List<Integer>> slotsByGroup = locations.stream()
+                .collect(Collectors.groupingBy(
+                        ShardLocation::group, TreeMap::new, Collectors.mapping(ShardLocation::slot, Collectors.toList())));
+        Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
+        for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
+            List<Integer> slots = group.getValue();
+            List<WriteResult> results =
+                    write(group.getKey(), slots.stream().map(WriteOperation::createLeaseProbe).toList());
+            for (int index = 0; index < slots.size(); index++) {
+                leasesByLocation.put(
+                        new ShardLocation(group.getKey(), slots.get(index)), ((WriteResult.Fenced) results.get(index)).lease());
+            }
+        }
+        return leasesByLocation;
+    }
+
+    /** Drops each slot unless its epoch has changed since its lease was read. It sends one request per group. */
+    default void dropSlots(Map<ShardLocation, LeaseRecord> leasesByLocation) throws IOException, InterruptedException {
+        Map<Integer, List<WriteOperation>> dropsByGroup = new TreeMap<>();
+        leasesByLocation.forEach((location, lease) -> dropsByGroup
+                .computeIfAbsent(location.group(), unused -> new ArrayList<>())
+                .add(Seals.createDrop(location.slot(), lease.epoch())));
+        for (Map.Entry<Integer, List<WriteOperation>> drops : dropsByGroup.entrySet()) write(drops.getKey(), drops.getValue());
     }
 
     /** Returns the row of {@code key} in a state that includes {@code lease}, or null. The slot must not be sealed. */

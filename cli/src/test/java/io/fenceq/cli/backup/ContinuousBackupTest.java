@@ -157,7 +157,7 @@ final class ContinuousBackupTest {
         mover.moveShard(move, () -> {});
         if (random.nextBoolean()) return;
         LayoutRow.updateLayout(source, layout -> layout.withLocations(List.of(move.target())));
-        mover.dropSource(move);
+        mover.dropSources(List.of(move));
     }
 
     @Test

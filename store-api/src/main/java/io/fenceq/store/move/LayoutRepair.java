@@ -70,7 +70,8 @@ public final class LayoutRepair {
         layout = layout.withLocations(replacements).withVersion(layout.version() + 1);
         LayoutRow.writeCopies(store, layout);
         store.adoptLayout(layout);
-        dropOtherCopies(layout);
+        layout.locations().forEach(leasesByLocation::remove);
+        store.dropSlots(leasesByLocation);
         return new Result(
                 layout,
                 replacements.stream()
@@ -99,15 +100,12 @@ public final class LayoutRepair {
         Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
         for (int group : layout.listGroups()) {
             for (int start = 0; start < ShardLocation.SLOT_LIMIT; start += PROBES_PER_REQUEST) {
-                List<Integer> part = IntStream.range(
-                                start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
-                        .boxed()
+                List<ShardLocation> locations = IntStream.range(start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
+                        .mapToObj(slot -> new ShardLocation(group, slot))
                         .toList();
-                List<LeaseRecord> leases = store.readLeases(group, part);
-                for (int index = 0; index < part.size(); index++) {
-                    if (leases.get(index).epoch() > 0)
-                        leasesByLocation.put(new ShardLocation(group, part.get(index)), leases.get(index));
-                }
+                store.readLeases(locations).forEach((location, lease) -> {
+                    if (lease.epoch() > 0) leasesByLocation.put(location, lease);
+                });
             }
         }
         return leasesByLocation;
@@ -123,21 +121,10 @@ public final class LayoutRepair {
     }
 
     private ShardLocation createEmptyCopy(ShardLocation lost) throws IOException, InterruptedException {
-        ShardLocation location = Rebalancer.findUnusedSlot(store, lost, lost.group());
+        ShardLocation location = Rebalancer.selectUnusedSlots(store, Map.of(lost, lost.group())).get(0).target();
         store.write(
                 location.group(),
                 DataLossMarker.createOperations(location.slot(), LeaseRecord.INITIAL, historyId, epoch));
         return location;
-    }
-
-    private void dropOtherCopies(StoreLayout layout) throws IOException, InterruptedException {
-        for (Map.Entry<ShardLocation, LeaseRecord> copy : leasesByLocation.entrySet()) {
-            ShardLocation location = copy.getKey();
-            ShardLocation current = layout.getLocation(layout.getShardOfSlot(location.slot()));
-            if (location.equals(current) || Seals.isDropped(copy.getValue())) continue;
-            store.writeOperation(
-                    location.group(),
-                    Seals.createDrop(location.slot(), copy.getValue().epoch()));
-        }
     }
 }

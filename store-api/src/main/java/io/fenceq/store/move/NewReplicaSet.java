@@ -50,29 +50,21 @@ public record NewReplicaSet(long id, List<ReplicaSetEntry.Node> nodes, List<Shar
 
     /** A drop of an unused slot fails if a broker has acquired it, and keeps any broker from doing so later. */
     private void dropInitialSlots(SlotStore store, int firstGroup) throws IOException, InterruptedException {
-        Map<Integer, List<Integer>> slotsByGroup = initialLocations.stream()
-                .collect(Collectors.groupingBy(
-                        location -> firstGroup + location.group(),
-                        Collectors.mapping(ShardLocation::slot, Collectors.toList())));
-        requireUnusedSlots(store, slotsByGroup);
-        for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
-            store.write(
-                    group.getKey(),
-                    group.getValue().stream()
-                            .map(slot -> Seals.createDrop(slot, 0))
-                            .toList());
-        }
-        requireUnusedSlots(store, slotsByGroup);
+        List<ShardLocation> locations = initialLocations.stream()
+                .map(location -> new ShardLocation(firstGroup + location.group(), location.slot()))
+                .toList();
+        store.dropSlots(readUnusedLeases(store, locations));
+        var unused = readUnusedLeases(store, locations);
     }
 
-    private void requireUnusedSlots(SlotStore store, Map<Integer, List<Integer>> slotsByGroup)
+    private Map<ShardLocation, LeaseRecord> readUnusedLeases(SlotStore store, List<ShardLocation> locations)
             throws IOException, InterruptedException {
-        for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
-            for (LeaseRecord lease : store.readLeases(group.getKey(), group.getValue())) {
-                if (lease.epoch() > 0 && !Seals.isDropped(lease))
-                    throw createError("has been used by " + lease.ownerName() + "; add only a new set");
-            }
+        Map<ShardLocation, LeaseRecord> leasesByLocation = store.readLeases(locations);
+        for (LeaseRecord lease : leasesByLocation.values()) {
+            if (lease.epoch() > 0 && !Seals.isDropped(lease))
+                throw createError("has been used by " + lease.ownerName() + "; add only a new set");
         }
+        return leasesByLocation;
     }
 
     private IOException createError(String problem) {

@@ -129,40 +129,43 @@ public final class Rebalancer {
         host.sleep(LOAD_SAMPLE_DURATION);
         long[] commitCounts = readSequences(layout);
         Arrays.setAll(commitCounts, shard -> commitCounts[shard] - earlierSequences[shard]);
-        List<ShardMove> moves = new ArrayList<>();
-        for (Map.Entry<Integer, Integer> target :
-                MovePlanner.selectTargetGroups(layout, commitCounts).entrySet()) {
-            ShardLocation source = layout.getLocation(target.getKey());
-            moves.add(new ShardMove(source, findUnusedSlot(store, source, target.getValue())));
-        }
+        Map<ShardLocation, Integer> groupsBySource = new LinkedHashMap<>();
+        MovePlanner.selectTargetGroups(layout, commitCounts)
+                .forEach((shard, group) -> groupsBySource.put(layout.getLocation(shard), group));
+        List<ShardMove> moves = selectUnusedSlots(store, groupsBySource);
         return updateLayout(current -> current.withMoves(moves));
     }
 
     private long[] readSequences(StoreLayout layout) throws IOException, InterruptedException {
         long[] sequences = new long[layout.getShardCount()];
-        for (int group : layout.listGroups()) {
-            List<Integer> slots = layout.locations().stream()
-                    .filter(location -> location.group() == group)
-                    .map(ShardLocation::slot)
-                    .toList();
-            List<LeaseRecord> leases = store.readLeases(group, slots);
-            for (int index = 0; index < slots.size(); index++)
-                sequences[layout.getShardOfSlot(slots.get(index))] =
-                        leases.get(index).lastSequence();
-        }
+        store.readLeases(layout.locations())
+                .forEach((location, lease) -> sequences[layout.getShardOfSlot(location.slot())] = lease.lastSequence());
         return sequences;
     }
 
-    /** Returns the first location in {@code group} that is after {@code previous} and has never been written. */
-    static ShardLocation findUnusedSlot(SlotStore store, ShardLocation previous, int group)
+    /** Returns a move of each source to the first later slot of its new group that has never been written. */
+    static List<ShardMove> selectUnusedSlots(SlotStore store, Map<ShardLocation, Integer> groupsBySource)
             throws IOException, InterruptedException {
         int shardCount = store.getLayout().getShardCount();
-        for (int slot = previous.slot() + shardCount; slot < ShardLocation.SLOT_LIMIT; slot += shardCount) {
-            var location = new ShardLocation(group, slot);
-            if (store.readLease(location).epoch() == 0) return location;
+        Map<ShardLocation, ShardLocation> targetsBySource = new LinkedHashMap<>();
+        for (int slotOffset = shardCount; targetsBySource.size() < groupsBySource.size(); slotOffset += shardCount) {
+            Map<ShardLocation, ShardLocation> sourcesByCandidate = new LinkedHashMap<>();
+            for (Map.Entry<ShardLocation, Integer> move : groupsBySource.entrySet()) {
+                if (targetsBySource.containsKey(move.getKey())) continue;
+                int slot = move.getKey().slot() + slotOffset;
+                if (slot >= ShardLocation.SLOT_LIMIT) {
+                    throw new IOException("shard " + slot % shardCount + " has used all of its "
+                            + ShardLocation.SLOT_LIMIT / shardCount + " slots; restore a backup into a new store");
+                }
+                sourcesByCandidate.put(new ShardLocation(move.getValue(), slot), move.getKey());
+            }
+            store.readLeases(sourcesByCandidate.keySet()).forEach((candidate, lease) -> {
+                if (lease.epoch() == 0) targetsBySource.put(sourcesByCandidate.get(candidate), candidate);
+            });
         }
-        throw new IOException("shard " + previous.slot() % shardCount + " has used all of its "
-                + ShardLocation.SLOT_LIMIT / shardCount + " slots; restore a backup into a new store");
+        return groupsBySource.keySet().stream()
+                .map(source -> new ShardMove(source, Objects.requireNonNull(targetsBySource.get(source))))
+                .toList();
     }
 
     private interface MoveAction {
@@ -199,7 +202,7 @@ public final class Rebalancer {
                     .withMoves(current.moves().stream()
                             .filter(move -> !finishedMoves.contains(move))
                             .toList()));
-            for (ShardMove move : sealedMoves) mover.dropSource(move);
+            mover.dropSources(sealedMoves);
             finishedMoves.addAll(sealedMoves);
             host.onProgress(layout);
             if (failure != null) throw failure;

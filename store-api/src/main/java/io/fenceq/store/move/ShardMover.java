@@ -1,5 +1,8 @@
 package io.fenceq.store.move;
 
+import java.util.Map;
+import java.util.Objects;
+
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -81,14 +84,15 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
         }
     }
 
-    /** Requires that the layout names the target. */
-    public void dropSource(ShardMove move) throws IOException, InterruptedException {
-        ShardLocation source = move.source();
-        LeaseRecord lease = store.readLease(source);
-        if (!move.target().equals(Seals.findTarget(lease)))
-            throw new IOException(source + " has lost its seal; run `fenceq store recover`");
-        store.writeOperation(source.group(), Seals.createDrop(source.slot(), lease.epoch()));
-        ShardImporter.releaseCommits(stream, source, move.target().slot());
+    /** Requires that the layout names the targets. */
+    public void dropSources(List<ShardMove> moves) throws IOException, InterruptedException {
+        Map<ShardLocation, LeaseRecord> seals = store.readLeases(moves.stream().map(ShardMove::source).toList());
+        for (ShardMove move : moves) {
+            if (!move.target().equals(Seals.findTarget(Objects.requireNonNull(seals.get(move.source())))))
+                throw new IOException(move.source() + " has lost its seal; run `fenceq store recover`");
+            ShardImporter.releaseCommits(stream, move.source(), move.target().slot());
+        }
+        store.dropSlots(seals);
     }
 
     public boolean isSealed(ShardMove move) throws IOException, InterruptedException {

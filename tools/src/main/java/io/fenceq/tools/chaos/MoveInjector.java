@@ -1,5 +1,10 @@
 package io.fenceq.tools.chaos;
 
+import com.google.common.base.Splitter;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.raft.client.ReplicaSetAdmin;
+import io.fenceq.transport.TransportSecurity;
+
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.cli.cluster.files.ClusterNode;
@@ -50,6 +55,7 @@ final class MoveInjector implements AutoCloseable {
     void finishChange() throws IOException, InterruptedException {
         if (processes.isEmpty()) return;
         close();
+        run.recordEvent(countMovedShards() + " shards have moved at least once");
         Process process = startCommand();
         if (!process.waitFor(FINAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS) || process.exitValue() != 0)
             throw new IOException("the last change of the replica sets failed; see " + getLogFile());
@@ -58,6 +64,14 @@ final class MoveInjector implements AutoCloseable {
     @Override
     public void close() {
         processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    private long countMovedShards() throws IOException, InterruptedException {
+        List<String> addresses = Splitter.on(',').splitToList(temporary.getCluster().getBrokers().get(0).findOption("--store"));
+        try (var admin = new ReplicaSetAdmin(TransportSecurity.PLAINTEXT, addresses)) {
+            StoreLayout layout = admin.readLayout();
+            return layout.locations().stream().filter(location -> location.slot() >= layout.getShardCount()).count();
+        }
     }
 
     private Process startCommand() throws IOException {

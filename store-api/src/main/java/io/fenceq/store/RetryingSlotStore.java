@@ -1,13 +1,12 @@
 package io.fenceq.store;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -18,7 +17,8 @@ public record RetryingSlotStore(Store store, Executor storeThread) implements Sl
     private static final long TIMEOUT_MILLIS = 1_000 * TIMEOUT_SECONDS;
     private static final long RETRY_INTERVAL_MILLIS = 100;
 
-    // A small write without a result is sent again long before the store's timeout, because a shard may be frozen meanwhile.
+    // A small write without a result is sent again long before the store's timeout, because a shard may be frozen
+    // meanwhile.
     private static final long FIRST_RESEND_MILLIS = 50;
     private static final int MAX_RESENT_BYTES = 64 << 10;
     private static final int OPERATION_BYTES = 64;
@@ -53,7 +53,9 @@ public record RetryingSlotStore(Store store, Executor storeThread) implements Sl
             throws IOException, InterruptedException {
         long byteCount = operations.stream()
                 .mapToLong(operation -> OPERATION_BYTES
-                        + (operation instanceof WriteOperation.Commit commit ? commit.mutations().getByteCount() : 0))
+                        + (operation instanceof WriteOperation.Commit commit
+                                ? commit.mutations().getByteCount()
+                                : 0))
                 .sum();
         return repeatRequest(
                 callback -> store.write(group, operations, callback),
@@ -63,7 +65,8 @@ public record RetryingSlotStore(Store store, Executor storeThread) implements Sl
 
     @Override
     public List<ReadResult> read(int group, List<ReadOperation> operations) throws IOException, InterruptedException {
-        return repeatRequest(callback -> store.read(group, operations, callback), ReadResult.UNAVAILABLE, TIMEOUT_MILLIS);
+        return repeatRequest(
+                callback -> store.read(group, operations, callback), ReadResult.UNAVAILABLE, TIMEOUT_MILLIS);
     }
 
     @Override

@@ -1,15 +1,14 @@
 package io.fenceq.store;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-
-import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Store} for commands. Its methods block, repeat a request until its results are definite, and are thread-safe. */
@@ -38,15 +37,19 @@ public interface SlotStore {
             throws IOException, InterruptedException {
         Map<Integer, List<Integer>> slotsByGroup = locations.stream()
                 .collect(Collectors.groupingBy(
-                        ShardLocation::group, TreeMap::new, Collectors.mapping(ShardLocation::slot, Collectors.toList())));
+                        ShardLocation::group,
+                        TreeMap::new,
+                        Collectors.mapping(ShardLocation::slot, Collectors.toList())));
         Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
         for (Map.Entry<Integer, List<Integer>> group : slotsByGroup.entrySet()) {
             List<Integer> slots = group.getValue();
-            List<WriteResult> results =
-                    write(group.getKey(), slots.stream().map(WriteOperation::createLeaseProbe).toList());
+            List<WriteResult> results = write(
+                    group.getKey(),
+                    slots.stream().map(WriteOperation::createLeaseProbe).toList());
             for (int index = 0; index < slots.size(); index++) {
                 leasesByLocation.put(
-                        new ShardLocation(group.getKey(), slots.get(index)), ((WriteResult.Fenced) results.get(index)).lease());
+                        new ShardLocation(group.getKey(), slots.get(index)),
+                        ((WriteResult.Fenced) results.get(index)).lease());
             }
         }
         return leasesByLocation;
@@ -58,7 +61,8 @@ public interface SlotStore {
         leasesByLocation.forEach((location, lease) -> dropsByGroup
                 .computeIfAbsent(location.group(), unused -> new ArrayList<>())
                 .add(Seals.createDrop(location.slot(), lease.epoch())));
-        for (Map.Entry<Integer, List<WriteOperation>> drops : dropsByGroup.entrySet()) write(drops.getKey(), drops.getValue());
+        for (Map.Entry<Integer, List<WriteOperation>> drops : dropsByGroup.entrySet())
+            write(drops.getKey(), drops.getValue());
     }
 
     /** Returns the row of {@code key} in a state that includes {@code lease}, or null. The slot must not be sealed. */

@@ -172,7 +172,11 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized void killAllNodes() {
         isClosed = true;
         getLaunchedNodes().forEach(node -> node.process().destroyForcibly());
-        getLaunchedNodes().forEach(node -> node.process().onExit().join());
+        // For a process that has exited, onExit waits for whichever one has its ID now.
+        getLaunchedNodes().stream()
+                .map(LaunchedNode::process)
+                .filter(Process::isAlive)
+                .forEach(process -> process.onExit().join());
     }
 
     public boolean isRunning(String name) {

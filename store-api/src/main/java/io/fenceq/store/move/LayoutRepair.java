@@ -100,7 +100,8 @@ public final class LayoutRepair {
         Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
         for (int group : layout.listGroups()) {
             for (int start = 0; start < ShardLocation.SLOT_LIMIT; start += PROBES_PER_REQUEST) {
-                List<ShardLocation> locations = IntStream.range(start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
+                List<ShardLocation> locations = IntStream.range(
+                                start, Math.min(ShardLocation.SLOT_LIMIT, start + PROBES_PER_REQUEST))
                         .mapToObj(slot -> new ShardLocation(group, slot))
                         .toList();
                 store.readLeases(locations).forEach((location, lease) -> {
@@ -121,7 +122,9 @@ public final class LayoutRepair {
     }
 
     private ShardLocation createEmptyCopy(ShardLocation lost) throws IOException, InterruptedException {
-        ShardLocation location = Rebalancer.selectUnusedSlots(store, Map.of(lost, lost.group())).get(0).target();
+        ShardLocation location = Rebalancer.selectUnusedSlots(store, Map.of(lost, lost.group()))
+                .get(0)
+                .target();
         store.write(
                 location.group(),
                 DataLossMarker.createOperations(location.slot(), LeaseRecord.INITIAL, historyId, epoch));

@@ -1,7 +1,6 @@
 package io.fenceq.store.move;
 
 import io.fenceq.store.LayoutRow;
-import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;

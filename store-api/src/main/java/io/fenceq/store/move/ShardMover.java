@@ -1,8 +1,5 @@
 package io.fenceq.store.move;
 
-import java.util.Map;
-import java.util.Objects;
-
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
@@ -19,6 +16,8 @@ import io.fenceq.store.stream.ShardImporter;
 import io.fenceq.store.stream.ShardStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /**
@@ -86,7 +85,8 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
 
     /** Requires that the layout names the targets. */
     public void dropSources(List<ShardMove> moves) throws IOException, InterruptedException {
-        Map<ShardLocation, LeaseRecord> seals = store.readLeases(moves.stream().map(ShardMove::source).toList());
+        Map<ShardLocation, LeaseRecord> seals =
+                store.readLeases(moves.stream().map(ShardMove::source).toList());
         for (ShardMove move : moves) {
             if (!move.target().equals(Seals.findTarget(Objects.requireNonNull(seals.get(move.source())))))
                 throw new IOException(move.source() + " has lost its seal; run `fenceq store recover`");

@@ -1,14 +1,13 @@
 package io.fenceq.tools.chaos;
 
-import com.google.common.base.Splitter;
-import io.fenceq.store.StoreLayout;
-import io.fenceq.store.raft.client.ReplicaSetAdmin;
-import io.fenceq.transport.TransportSecurity;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import io.fenceq.cli.cluster.files.ClusterNode;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.raft.client.ReplicaSetAdmin;
 import io.fenceq.tools.run.TemporaryCluster;
+import io.fenceq.transport.TransportSecurity;
 import io.fenceq.verification.chaos.FaultSchedule.Fault;
 import io.fenceq.verification.load.LoadRun;
 import java.io.File;
@@ -63,14 +62,20 @@ final class MoveInjector implements AutoCloseable {
 
     @Override
     public void close() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        // For a process that has exited, onExit waits for whichever one has its ID now.
+        processes.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
     }
 
     private long countMovedShards() throws IOException, InterruptedException {
-        List<String> addresses = Splitter.on(',').splitToList(temporary.getCluster().getBrokers().get(0).findOption("--store"));
+        List<String> addresses = Splitter.on(',')
+                .splitToList(temporary.getCluster().getBrokers().get(0).findOption("--store"));
         try (var admin = new ReplicaSetAdmin(TransportSecurity.PLAINTEXT, addresses)) {
             StoreLayout layout = admin.readLayout();
-            return layout.locations().stream().filter(location -> location.slot() >= layout.getShardCount()).count();
+            return layout.locations().stream()
+                    .filter(location -> location.slot() >= layout.getShardCount())
+                    .count();
         }
     }
 

@@ -209,10 +209,6 @@ public final class LogSegment implements Closeable {
         return offsets[entryCount];
     }
 
-    synchronized int getMeanEntryBytes() {
-        return offsets[entryCount] / Math.max(1, entryCount);
-    }
-
     synchronized long getEndIndex() {
         return firstIndex + entryCount;
     }

@@ -49,10 +49,10 @@ final class SegmentPool implements AutoCloseable {
         return !spares.isEmpty();
     }
 
-    /** Returns a spare file or, if none is ready, the path of a file that does not exist yet. Only with {@code shouldPrepareNext} is a new spare filled. */
-    Path takeFile(boolean shouldPrepareNext) {
+    /** Returns a spare file or, if none is ready, the path of a file that does not exist yet. */
+    Path takeFile() {
         Path spare = spares.poll();
-        if (shouldPrepareNext) runInBackground(this::prepareSpare);
+        runInBackground(this::prepareSpare);
         return spare != null ? spare : createSparePath();
     }
 

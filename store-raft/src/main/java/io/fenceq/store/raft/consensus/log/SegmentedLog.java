@@ -32,12 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentedLog implements LogStorage, Closeable {
     private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
-    /**
-     * Such entries mean a high throughput and few fsyncs. Filling new files with zeros would then double the bytes that the
-     * disk must write while the log grows. See journal/log-encoding.md.
-     */
-    private static final int LARGE_ENTRY_BYTES = 64 << 10;
-
     private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -243,8 +237,7 @@ public final class SegmentedLog implements LogStorage, Closeable {
 
     private LogSegment startSegment(long firstIndex) throws IOException {
         manifest.saveSegments(segmentsByFirstIndex.headMap(firstIndex).values());
-        boolean hasLargeEntries = writableSegment != null && writableSegment.getMeanEntryBytes() >= LARGE_ENTRY_BYTES;
-        LogSegment segment = LogSegment.createSegment(tuning.disk(), pool.takeFile(!hasLargeEntries), firstIndex);
+        LogSegment segment = LogSegment.createSegment(tuning.disk(), pool.takeFile(), firstIndex);
         LogSegment replacedSegment = segmentsByFirstIndex.put(firstIndex, segment);
         if (replacedSegment != null) {
             replacedSegment.close();

@@ -13,7 +13,6 @@ import io.fenceq.store.raft.consensus.disk.CorruptDataException;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -198,31 +196,10 @@ final class SegmentedLogTest {
         assertTrue(error.getMessage().contains("format version 2"));
     }
 
-    @Test
-    void fillsNoFurtherFileWithZerosWhileEntriesAreLarge() throws IOException {
-        Thread writer = Thread.currentThread();
-        var filledFileCount = new AtomicInteger();
-        Disk disk = new Disk() {
-            @Override
-            public void syncFile(FileChannel file) throws IOException {
-                if (!Thread.currentThread().equals(writer)) filledFileCount.incrementAndGet();
-                super.syncFile(file);
-            }
-        };
-        try (SegmentedLog log = openLog(disk)) {
-            for (int index = 1; index <= 10; index++) assertTrue(log.appendEntry(createEntry(index, 1, 100_000)));
-        }
-        assertTrue(filledFileCount.get() <= 1, "filledFileCount=" + filledFileCount);
-    }
-
     private SegmentedLog openLog() throws IOException {
-        return openLog(new Disk());
-    }
-
-    private SegmentedLog openLog(Disk disk) throws IOException {
         SegmentedLog log = new SegmentedLog(
                 directory,
-                new Tuning(disk, SEGMENT_BYTES, Long.MAX_VALUE, /* recentEntryBytes= */ 8 << 20, false),
+                new Tuning(new Disk(), SEGMENT_BYTES, Long.MAX_VALUE, /* recentEntryBytes= */ 8 << 20, false),
                 lastEntry -> {},
                 fatalErrors::add);
         log.finishRecovery();

@@ -172,6 +172,7 @@ final class GroupState implements AutoCloseable {
         }
         appliedIndex = index;
         queue.finishEntry(index);
+        queue.writeOverdueRange();
         exports.startRequestedExport(this::takeSnapshot, position.lastEntry());
         if (queue.isActiveBufferFull()) {
             var unused = queueRange(); // A failure is recorded in tasks.

@@ -24,7 +24,7 @@ import org.rocksdb.RocksDBException;
  * The {@link MutationBuffer}s of a group, and the order in which they reach the database.
  *
  * <p>The apply thread appends to the active buffer and queues ranges of it. The writer thread writes a range after {@link
- * #WRITE_DELAY}, or earlier if its buffer is needed again, and omits each mutation that a later one has replaced by then.
+ * #WRITE_DELAY}, or earlier if its buffer is needed again or the log has grown by the size of all buffers, and omits each mutation that a later one has replaced by then.
  * A row that lives for less than that time therefore never reaches the database. See {@link Metadata} for what this
  * means after a restart.
  */
@@ -54,6 +54,8 @@ final class WriteBehindQueue {
     private final ApplyPacer pacer = new ApplyPacer();
     private MutationBuffer activeBuffer;
     private int queuedMutationCount;
+    private long appliedBytes;
+    private long lastOverdueIndex = -1;
     private int reservedBytes;
     private int reservedCount;
     private CompletableFuture<MutationBuffer> spareBuffer;
@@ -67,6 +69,7 @@ final class WriteBehindQueue {
             int fromIndex,
             int limit,
             long appliedIndex,
+            long appliedBytes,
             Map<Integer, LeaseRecord> changedLeases,
             CompletableFuture<Void> written) {}
 
@@ -123,6 +126,22 @@ final class WriteBehindQueue {
         reservedCount = mutationCount;
     }
 
+    /** Counts the bytes of a commit's mutations, whether or not they were appended. */
+    void recordAppliedBytes(int byteCount) {
+        appliedBytes += byteCount;
+    }
+
+    /** Call it between entries. The log is kept until a range is written, so this bounds its size and the time of a replay. */
+    void writeOverdueRange() {
+        Range oldest = queuedRanges.peek();
+        if (oldest != null
+                && appliedBytes - oldest.appliedBytes() > (long) (maxBufferCount - 1) * bufferBytes
+                && oldest.appliedIndex() > lastOverdueIndex) {
+            lastOverdueIndex = oldest.appliedIndex();
+            var unused = writeRangesUpTo(lastOverdueIndex); // A failure is recorded in tasks.
+        }
+    }
+
     /** The database has the net effect of the mutations before the result. */
     long getFirstReadablePosition() {
         List<MutationBuffer> buffers = getReadableBuffers();
@@ -153,7 +172,8 @@ final class WriteBehindQueue {
     CompletableFuture<Void> queueRange(long appliedIndex, Map<Integer, LeaseRecord> changedLeases) {
         int limit = activeBuffer.getMutationCount();
         CompletableFuture<Void> written = new CompletableFuture<>();
-        queuedRanges.add(new Range(activeBuffer, queuedMutationCount, limit, appliedIndex, changedLeases, written));
+        queuedRanges.add(new Range(
+                activeBuffer, queuedMutationCount, limit, appliedIndex, appliedBytes, changedLeases, written));
         queuedMutationCount = limit;
         Executor timer = CompletableFuture.delayedExecutor(WRITE_DELAY.toNanos(), TimeUnit.NANOSECONDS, Runnable::run);
         timer.execute(() -> {

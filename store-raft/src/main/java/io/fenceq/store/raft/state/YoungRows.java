@@ -37,6 +37,7 @@ final class YoungRows {
     private final YoungRing ring;
     private final BufferedPutFilter bufferedPuts;
     private final StoredKeyFilter[] storedKeysByFirstByte = new StoredKeyFilter[1 << Byte.SIZE];
+    private final YoungBypass bypass = new YoungBypass();
     private final int maxLiveBytes;
     private final AtomicReferenceArray<@Nullable YoungTable> tables =
             new AtomicReferenceArray<>(WriteCodec.MAX_SHARD_COUNT);
@@ -75,7 +76,7 @@ final class YoungRows {
         }
         int byteCount = mutations.getByteCount();
         boolean isInRing = byteCount > 0 && byteCount <= ring.getBytes().length / RING_BYTES_PER_COMMIT_BYTE;
-        while (isInRing && !ring.hasSpaceFor(mutations)) promoteOldestCommit();
+        while (isInRing && !ring.hasSpaceFor(mutations)) displaceOldestCommit();
         byte[] bytes = isInRing ? ring.getBytes() : mutations.getEncoded();
         int startOffset = isInRing ? ring.addRecord(shard, mutations) : 0;
 
@@ -93,13 +94,15 @@ final class YoungRows {
             read.unlock();
         }
         while (ring.getLiveBytes() > maxLiveBytes || ring.getLiveCount() > maxLiveBytes / MIN_BYTES_PER_LIVE_ROW)
-            promoteOldestCommit();
+            displaceOldestCommit();
         queue.reserveCapacity(ring.getLiveBytes(), ring.getLiveCount());
+        queue.recordAppliedBytes(byteCount);
     }
 
     /** Afterwards the queue has the net effect of every write. */
     void promoteAllRows() {
         while (ring.getLiveCount() > 0) promoteOldestCommit();
+        bypass.startRange();
         queue.reserveCapacity(0, 0);
         bufferedPuts.forgetWrittenPuts(queue.getFirstReadablePosition(), queue.indexNewMutations());
     }
@@ -124,6 +127,10 @@ final class YoungRows {
     }
 
     private void applyChunk(int shard, YoungTable table, byte[] bytes) {
+        if (bypass.isActive()) {
+            for (int i = 0; i < chunkLength; i++) bufferMutation(shard, bytes, i);
+            return;
+        }
         Prefetches.consumeSum(table.prefetchSlots(chunkTags, chunkLength)
                 + prefetchFilters()
                 + table.prefetchKeys(chunkTags, chunkLength));
@@ -155,18 +162,26 @@ final class YoungRows {
             isBuffered = isOfArchivedTable
                     || bufferedPuts.mayContain(hash)
                     || getStoredKeys(chunkIndex).mayContain(hash);
+        } else if (isOfArchivedTable && MutationReader.getExpiryAt(bytes, offset) != Mutations.NEVER_EXPIRES) {
+            isBuffered = true;
         } else {
-            isBuffered = (isOfArchivedTable && MutationReader.getExpiryAt(bytes, offset) != Mutations.NEVER_EXPIRES)
-                    || bytes != ring.getBytes()
-                    || (replacedOffset == 0 && table.isFull());
-            if (!isBuffered) {
+            bypass.recordPut();
+            if (bytes == ring.getBytes() && (replacedOffset != 0 || !table.isFull())) {
                 table.setPut(slot, chunkTags[chunkIndex], offset);
                 ring.addLivePut(offset, chunkOffsets[chunkIndex + 1] - offset);
                 return;
             }
+            bypass.recordDisplacedPuts(1);
+            isBuffered = true;
         }
         if (replacedOffset != 0) table.removePut(slot);
         if (isBuffered) bufferMutation(shard, bytes, chunkIndex);
+    }
+
+    private void displaceOldestCommit() {
+        int liveCount = ring.getLiveCount();
+        promoteOldestCommit();
+        bypass.recordDisplacedPuts(liveCount - ring.getLiveCount());
     }
 
     private void promoteOldestCommit() {

@@ -69,15 +69,7 @@ final class WriteBehindQueueTest {
         try (var resources = new StorageResources(SMALL_BUDGET_BYTES, 1, directory);
                 RowDatabase database = new StateDirectory(directory.resolve("state")).openDatabase(resources)) {
             Executor stalledWriter = task -> {};
-            var queue = new WriteBehindQueue(
-                    database,
-                    resources,
-                    0,
-                    () -> StatePosition.ZERO,
-                    new BackgroundTasks("state"),
-                    stalledWriter,
-                    database.getReads(),
-                    metadata -> {});
+            WriteBehindQueue queue = createQueue(database, resources, stalledWriter);
             queue.switchBuffers();
             Thread.sleep(500);
             Mutations.Builder mutations = new Mutations.Builder();
@@ -92,6 +84,39 @@ final class WriteBehindQueueTest {
             assertFalse(queue.isActiveBufferFull());
             assertTrue(statistics.get("apply_stall_millis_total") > 0);
         }
+    }
+
+    @Test
+    void writesARangeOnceTheLogHasGrownByTheSizeOfTheBuffers() throws Exception {
+        try (var resources = new StorageResources(SMALL_BUDGET_BYTES, 1, directory);
+                RowDatabase database = new StateDirectory(directory.resolve("state")).openDatabase(resources)) {
+            Thread applyThread = Thread.currentThread();
+            // Drops the task of the timer.
+            WriteBehindQueue queue = createQueue(database, resources, task -> {
+                if (Thread.currentThread().equals(applyThread)) task.run();
+            });
+            CompletableFuture<Void> written = queue.queueRange(1, Map.of());
+            queue.recordAppliedBytes(resources.getBufferBytes());
+            queue.writeOverdueRange();
+            assertFalse(written.isDone());
+
+            queue.recordAppliedBytes(resources.getMaxBufferCount() * resources.getBufferBytes());
+            queue.writeOverdueRange();
+            assertTrue(written.isDone());
+        }
+    }
+
+    private static WriteBehindQueue createQueue(
+            RowDatabase database, StorageResources resources, Executor writerThread) {
+        return new WriteBehindQueue(
+                database,
+                resources,
+                0,
+                () -> StatePosition.ZERO,
+                new BackgroundTasks("state"),
+                writerThread,
+                database.getReads(),
+                metadata -> {});
     }
 
     private void appendEntries(int entryCount) {

@@ -32,6 +32,21 @@ final class YoungRowsTest {
         }
     }
 
+    @Test
+    void bypassesYoungRowsAfterMostWereDisplacedAndLaterTriesThemAgain() throws IOException {
+        try (TestReplica replica = openReplica(SMALL_BUDGET_BYTES)) {
+            for (int row = 0; row < 400; row++) replaceRow(replica, -1, row);
+            replica.flushState();
+            long bufferedCount = replica.getStatistic("buffered_mutations_total");
+            replaceRow(replica, 0, 1000);
+            assertEquals(bufferedCount + 2, replica.getStatistic("buffered_mutations_total"));
+
+            for (int range = 0; range < 8; range++) replica.flushState();
+            replaceRow(replica, 1000, 1001);
+            assertEquals(bufferedCount + 3, replica.getStatistic("buffered_mutations_total"));
+        }
+    }
+
     /** A row is young, in a buffer of either generation of the filter, or in the database when it is deleted. */
     @Test
     void deletesRowsOfEveryAge() throws IOException {

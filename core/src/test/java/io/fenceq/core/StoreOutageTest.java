@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** The store answers no read, or no write. */
 class StoreOutageTest {
-    private final SingleBroker broker = SingleBroker.createWithoutFilters();
+    private SingleBroker broker = new SingleBroker();
 
     @BeforeEach
     void createQueue() {
@@ -59,6 +59,9 @@ class StoreOutageTest {
 
     @Test
     void sendsNoReadOfARequestThatHasTimedOut() throws TextFormat.ParseException {
+        // The load of a filter would continue after the outage.
+        broker = SingleBroker.createWithoutFilters();
+        createQueue();
         broker.enqueueTasks("payouts", "a", "first");
         broker.setReadsFailing(true);
         for (int index = 0; index < 20; index++)

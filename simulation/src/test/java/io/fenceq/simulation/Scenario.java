@@ -42,7 +42,20 @@ final class Scenario {
     static final long TIMEOUT_NANOS = 30 * SECOND;
 
     /** ID blocks of 2, no row cache, index pages of 2 rows, and placement that reacts to 20 requests/s. */
-    private static final BrokerOptions OPTIONS = createOptions(1 << 20);
+    private static final BrokerOptions OPTIONS = new BrokerOptions(
+            /* idBlockSize= */ 2,
+            /* maxBatchBytes= */ 1 << 20,
+            /* maxRequestsInFlight= */ 2,
+            /* cacheBytes= */ 0,
+            /* maxPageRows= */ 2,
+            /* maxIndexEntries= */ 0,
+            /* maxCachedQueues= */ 100,
+            /* maxPendingEnqueues= */ 10_000,
+            /* maxPendingBytes= */ 1 << 20,
+            /* maxLeases= */ 1_000,
+            /* loadResolution= */ 20,
+            /* maxFullMeshSize= */ 16,
+            /* filterBytes= */ 1 << 20);
 
     final Scheduler scheduler = new Scheduler(42, null);
     final SimulatedCluster cluster;
@@ -63,37 +76,14 @@ final class Scenario {
 
     /** {@code limitFactor} multiplies the limits on memory. */
     Scenario(int brokerCount, int shardCount, int storeGroupCount, double limitFactor) {
-        this(brokerCount, shardCount, storeGroupCount, OPTIONS.scaleLimits(limitFactor));
-    }
-
-    private Scenario(int brokerCount, int shardCount, int storeGroupCount, BrokerOptions options) {
         cluster = new SimulatedCluster(
-                scheduler, new SimulatedCluster.Topology(brokerCount, shardCount, storeGroupCount, options));
+                scheduler,
+                new SimulatedCluster.Topology(
+                        brokerCount, shardCount, storeGroupCount, OPTIONS.scaleLimits(limitFactor)));
         store = cluster.getStore();
         runUntil(() -> cluster.isSettled()
                 && cluster.getBrokers().get(0).getCore().getStatus().members().size() == brokerCount);
         createQueue(getOwner(), shardCount);
-    }
-
-    static Scenario createWithoutFilters(int brokerCount, int shardCount, int storeGroupCount) {
-        return new Scenario(brokerCount, shardCount, storeGroupCount, createOptions(0));
-    }
-
-    private static BrokerOptions createOptions(long filterBytes) {
-        return new BrokerOptions(
-                /* idBlockSize= */ 2,
-                /* maxBatchBytes= */ 1 << 20,
-                /* maxRequestsInFlight= */ 2,
-                /* cacheBytes= */ 0,
-                /* maxPageRows= */ 2,
-                /* maxIndexEntries= */ 0,
-                /* maxCachedQueues= */ 100,
-                /* maxPendingEnqueues= */ 10_000,
-                /* maxPendingBytes= */ 1 << 20,
-                /* maxLeases= */ 1_000,
-                /* loadResolution= */ 20,
-                /* maxFullMeshSize= */ 16,
-                filterBytes);
     }
 
     void createQueue(SimulatedBroker broker, int partitionCount) {

@@ -10,6 +10,7 @@ import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.store.testing.KnownIssue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,9 +68,19 @@ class SlowStoreGroupScenarioTest {
         assertPollsDrainFirstGroup(SECOND * 9 / 10, 10_000);
     }
 
+    /** A poll that the slow group's share admits waits for its commit, so the result depends on when the slowness begins. */
     @Test
-    void pollsWithoutAWaitDrainTheFirstGroupWhileTheSecondIsSlow() {
-        assertPollsDrainFirstGroup(SECOND * 9 / 10, 0);
+    void pollsWithoutAWaitMostlyDrainTheFirstGroupWhileTheSecondIsSlow() {
+        int startCount = 20;
+        long drainedCount = IntStream.range(0, startCount)
+                .filter(index -> countPolledTasksOfFirstGroup(SECOND * 9 / 10, 0, index * SECOND / startCount)
+                        == TASKS_PER_QUEUE)
+                .count();
+
+        assertTrue(drainedCount > startCount / 2, "drainedCount=" + drainedCount);
+        KnownIssue.expectFailure(
+                "polls awaited slow commits",
+                () -> assertTrue(drainedCount == startCount, "polls awaited slow commits"));
     }
 
     /** The polls exceed the slow group's share of the credits. */
@@ -113,14 +124,22 @@ class SlowStoreGroupScenarioTest {
     }
 
     private static void assertPollsDrainFirstGroup(long secondGroupDelayNanos, long waitMillis) {
-        var scenario = createBacklogs(1, 0, secondGroupDelayNanos);
+        assertEquals(
+                TASKS_PER_QUEUE,
+                countPolledTasksOfFirstGroup(secondGroupDelayNanos, waitMillis, 0),
+                "leased tasks of the healthy group");
+    }
+
+    private static int countPolledTasksOfFirstGroup(long secondGroupDelayNanos, long waitMillis, long idleNanos) {
+        var scenario = createBacklogs(1, 0, 0);
+        scenario.scheduler.runFor(idleNanos);
+        delayWrites(scenario, 0, secondGroupDelayNanos);
         Request.Builder poll = Request.newBuilder();
         poll.getLeaseTasksBuilder().addQueues("group-*").setWaitMillis(waitMillis);
         Multiset<String> leasedQueues = HashMultiset.create();
         for (int index = 0; index < 4; index++) startPollLoop(scenario, poll, leasedQueues);
         scenario.scheduler.runFor(3 * SECOND);
-
-        assertEquals(TASKS_PER_QUEUE, leasedQueues.count("group-0"), "leased tasks of the healthy group");
+        return leasedQueues.count("group-0");
     }
 
     private static void startPollLoop(Scenario scenario, Request.Builder poll, Multiset<String> leasedQueues) {
@@ -153,7 +172,7 @@ class SlowStoreGroupScenarioTest {
     }
 
     private static Scenario createBacklogs(int brokerCount, int healthyGroup, long delayNanos) {
-        var scenario = Scenario.createWithoutFilters(brokerCount, 2, 2);
+        var scenario = new Scenario(brokerCount, 2, 2);
         for (int group = 0; group < 2; group++) {
             String queue = "group-" + group;
             Request.Builder creation = Request.newBuilder();
@@ -164,12 +183,16 @@ class SlowStoreGroupScenarioTest {
             assertTrue(scenario.call(scenario.getOwner(), creation).hasCreateQueue());
             for (int index = 0; index < TASKS_PER_QUEUE; index++) enqueueTask(scenario, queue, index);
         }
+        delayWrites(scenario, healthyGroup, delayNanos);
+        return scenario;
+    }
+
+    private static void delayWrites(Scenario scenario, int healthyGroup, long delayNanos) {
         scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> {
             if (operations.get(0).shard() == healthyGroup) return false;
             scenario.scheduler.schedule(delayNanos, delivery);
             return true;
         });
-        return scenario;
     }
 
     private static Multiset<String> startWorker(Scenario scenario) {

@@ -50,6 +50,8 @@ The gains of the single changes are the differences of their frames in one profi
 
 ### Compression of the log
 
+LZ4 was later [replaced](log-encoding.md).
+
 A real log of `peer`, with random payloads of 256 B, repeats digests, task IDs and field tags. In blocks of 128 KiB, per 820 B:
 
 | Codec | Size | Compression | Decompression |

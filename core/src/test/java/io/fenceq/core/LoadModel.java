@@ -216,7 +216,8 @@ final class LoadModel implements Clock {
             commit.mutations().forEach(new Mutations.Visitor() {
                 @Override
                 public void put(byte[] key, byte[] value, long expiresAtMillis) {
-                    long nanos = rowNanos * ((key[0] == RowKeys.TASK ? 1 : 0) + (value.length >> 10));
+                    boolean isTaskRow = key[0] == RowKeys.TASK || key[0] == RowKeys.COMBINED_TASK;
+                    long nanos = rowNanos * ((isTaskRow ? 1 : 0) + (value.length >> 10));
                     storeBusyUntilNanos += isResent ? nanos / 2 : nanos;
                     if (checkpointedRowCost > 0 && key[0] == RowKeys.TASK) {
                         Long lastNanos = lastWriteNanosByKey.put(ByteString.copyFrom(key), nowNanos);

@@ -51,6 +51,37 @@ class PlacementScenarioTest {
         assertEquals(tenures, listTenureEpochs());
     }
 
+    /** The brokers have equal loads, but each has its hot shards on one of its two threads. */
+    @Test
+    void spreadsTheHotShardsOfOneThread() {
+        for (String name : List.of("broker-0", "broker-1", "broker-2")) {
+            while (scenario.cluster.getBroker(name).getCore().getOwners().size() != 2) {
+                scenario.cluster.getBroker(name).getNode().kill();
+                scenario.cluster.startBroker(name);
+            }
+        }
+        applyLoad(List.of(), 10_000);
+        List<Integer> hotShards = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            int threadIndex = index == 0 ? 0 : 1;
+            listShards("broker-" + index).stream()
+                    .filter(shard -> shard % 2 == threadIndex)
+                    .limit(6)
+                    .forEach(hotShards::add);
+        }
+
+        applyLoad(hotShards, 25_000);
+
+        Multiset<String> threads = HashMultiset.create();
+        hotShards.forEach(shard -> threads.add(getOwnerName(shard) + "/" + shard % 2));
+        assertEquals(
+                List.of(2, 2, 2, 4, 4, 4),
+                threads.entrySet().stream()
+                        .map(Multiset.Entry::getCount)
+                        .sorted()
+                        .toList());
+    }
+
     @Test
     void leavesAShardInPlaceThatWouldOverloadAnyBroker() {
         List<Long> tenures = listTenureEpochs();

@@ -3,6 +3,7 @@ package io.fenceq.core.membership;
 import static io.fenceq.core.common.Context.SECOND;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PlacementState;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Publishes this broker's load, and transfers busy shards to a less loaded broker. The broker with the k-th highest
  * load transfers only to the one with the k-th lowest, so that no two choose the same. See journal/placement.md.
+ *
+ * <p>A shard has the same thread index at all brokers with one number of threads, and a single thread can limit the cluster. So
+ * among such brokers, the threads of each index are balanced by themselves.
  *
  * <p>A shard at a broker that has claimed another store group costs further requests, and round trips if that broker is
  * far from the leader. So only a saturated broker transfers there, and it takes those shards back once it has capacity.
@@ -100,11 +105,7 @@ final class LoadBalancer {
         long load = Arrays.stream(loadsByShard).sum();
 
         PlacementState.Builder state = membership.getState().toBuilder();
-        int resolution = context.options.loadResolution();
-        if (2 * load < resolution) state.setLoad(0);
-        else if (Math.abs(load - state.getLoad()) > Math.max(resolution, LOAD_TOLERANCE * load)) {
-            state.setLoad((int) load);
-        }
+        updateThreadLoads(state, loadsByShard, load);
 
         List<ShardTransfer> newTransfers = membership.isActive() ? planTransfers(loadsByShard, load) : List.of();
         imbalancedPeriodCount = newTransfers.isEmpty() ? 0 : imbalancedPeriodCount + 1;
@@ -116,6 +117,25 @@ final class LoadBalancer {
         sparePeriodCount = owners.getUtilization() < MAX_UTILIZATION_FOR_RETURN ? sparePeriodCount + 1 : 0;
         if (sparePeriodCount >= SPARE_PERIODS_BEFORE_RETURN) removeCostlyTransfer(state);
         membership.publishState(state.build());
+    }
+
+    /** Each change is a new view for all brokers, so small ones are not published. */
+    private void updateThreadLoads(PlacementState.Builder state, long[] loadsByShard, long load) {
+        int resolution = context.options.loadResolution();
+        if (2 * load < resolution) {
+            state.clearThreadLoads();
+            return;
+        }
+        int[] loads = new int[owners.getCount()];
+        for (int shard = 0; shard < loadsByShard.length; shard++)
+            loads[Placement.getThreadIndex(shard, context.layout, loads.length)] += (int) loadsByShard[shard];
+        for (int index = 0; index < loads.length; index++) {
+            int publishedLoad = index < state.getThreadLoadsCount() ? state.getThreadLoads(index) : 0;
+            if (Math.abs(loads[index] - publishedLoad) > Math.max(resolution, LOAD_TOLERANCE * loads[index])) {
+                state.clearThreadLoads().addAllThreadLoads(Ints.asList(loads));
+                return;
+            }
+        }
     }
 
     private void removeCostlyTransfer(PlacementState.Builder state) {
@@ -134,17 +154,43 @@ final class LoadBalancer {
     }
 
     private List<ShardTransfer> planTransfers(long[] loadsByShard, long load) {
-        int resolution = context.options.loadResolution();
-        if (load < (long) MIN_TRANSFERRING_LOAD * resolution) return List.of();
+        if (load < (long) MIN_TRANSFERRING_LOAD * context.options.loadResolution()) return List.of();
         boolean isSaturated = owners.getUtilization() >= SATURATED_UTILIZATION;
-        List<Peer> ranking = PreferredZones.selectPeers(membership.getPlacement().candidates).stream()
+        List<Peer> peers = PreferredZones.selectPeers(membership.getPlacement().candidates).stream()
                 .filter(peer -> isSaturated || hasSameClaim(peer))
-                .sorted(Comparator.comparingInt(peer -> -peer.state().getLoad()))
                 .toList();
-        double meanLoad = ranking.stream()
-                .mapToInt(peer -> peer.state().getLoad())
-                .average()
-                .orElse(0);
+        int threadCount = owners.getCount();
+        if (peers.stream().anyMatch(peer -> peer.state().getOwnerThreadCount() != threadCount)) {
+            return planTransfers(
+                    loadsByShard,
+                    peers,
+                    peer -> peer.state().getThreadLoadsList().stream().reduce(0, Integer::sum));
+        }
+        List<ShardTransfer> transfers = new ArrayList<>();
+        for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
+            int index = threadIndex;
+            long[] threadLoadsByShard = IntStream.range(0, loadsByShard.length)
+                    .mapToLong(shard -> Placement.getThreadIndex(shard, context.layout, threadCount) == index
+                            ? loadsByShard[shard]
+                            : 0)
+                    .toArray();
+            transfers.addAll(planTransfers(
+                    threadLoadsByShard,
+                    peers,
+                    peer -> Iterables.get(peer.state().getThreadLoadsList(), index, 0)));
+        }
+        return transfers;
+    }
+
+    /** {@code publishedLoad} is a peer's figure that corresponds to the sum of {@code loadsByShard}. */
+    private List<ShardTransfer> planTransfers(
+            long[] loadsByShard, List<Peer> peers, ToIntFunction<Peer> publishedLoad) {
+        int resolution = context.options.loadResolution();
+        long load = Arrays.stream(loadsByShard).sum();
+        List<Peer> ranking = peers.stream()
+                .sorted(Comparator.comparingInt(publishedLoad).reversed())
+                .toList();
+        double meanLoad = ranking.stream().mapToInt(publishedLoad).average().orElse(0);
         int rank = ranking.stream().map(Peer::getIncarnation).toList().indexOf(membership.getIncarnation());
         if (load <= MAX_LOAD_FACTOR * meanLoad || rank < 0 || rank >= ranking.size() / 2) return List.of();
         Peer target = ranking.get(ranking.size() - 1 - rank);
@@ -152,7 +198,7 @@ final class LoadBalancer {
             return List.of();
 
         // The target's true load may be this high. Counting on less could pass a shard back and forth forever.
-        long targetLoad = (long) ((1 + LOAD_TOLERANCE) * target.state().getLoad()) + resolution;
+        long targetLoad = (long) ((1 + LOAD_TOLERANCE) * publishedLoad.applyAsInt(target)) + resolution;
         List<Integer> shards = IntStream.range(0, loadsByShard.length)
                 .filter(shard -> loadsByShard[shard] > resolution && membership.isAssignedHere(shard))
                 .boxed()

@@ -118,7 +118,7 @@ final class Participation {
 
     private int computeStepsPerInterval() {
         var candidates = membership.getPlacement().candidates;
-        boolean isBusy = candidates.stream().anyMatch(peer -> peer.state().getLoad() > 0);
+        boolean isBusy = candidates.stream().anyMatch(peer -> peer.state().getThreadLoadsCount() > 0);
         boolean hasOtherCandidate =
                 candidates.stream().anyMatch(peer -> peer.getIncarnation() != membership.getIncarnation());
         return isBusy && hasOtherCandidate

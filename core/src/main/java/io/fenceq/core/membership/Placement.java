@@ -107,8 +107,7 @@ public final class Placement {
         avoidUnreachableGroups(owners, layout, knownOwnerIndexes);
         for (int shard = 0; shard < shardCount; shard++) {
             List<OwnerThread> threads = listOwnerThreads(owners[shard].member());
-            // Consecutive shards of one store group have different threads.
-            ownersByShard[shard] = threads.get(shard / layout.initialGroupCount() % threads.size());
+            ownersByShard[shard] = threads.get(getThreadIndex(shard, layout, threads.size()));
         }
     }
 
@@ -187,6 +186,11 @@ public final class Placement {
                         .getOrDefault(transfer.getShard(), transfer)
                         .getViewVersion()
                 > transfer.getViewVersion();
+    }
+
+    /** Consecutive shards of one store group have different threads. */
+    static int getThreadIndex(int shard, StoreLayout layout, int threadCount) {
+        return shard / layout.initialGroupCount() % threadCount;
     }
 
     /** Consecutive shards have different steps, because the partitions of a busy group are consecutive. */

@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
 import io.fenceq.core.proto.PlacementState;
+import io.fenceq.core.proto.PlacementStateOrBuilder;
 import io.fenceq.core.proto.ShardTransfer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,12 +131,16 @@ final class LoadBalancer {
         for (int shard = 0; shard < loadsByShard.length; shard++)
             loads[Placement.getThreadIndex(shard, context.layout, loads.length)] += (int) loadsByShard[shard];
         for (int index = 0; index < loads.length; index++) {
-            int publishedLoad = index < state.getThreadLoadsCount() ? state.getThreadLoads(index) : 0;
+            int publishedLoad = getThreadLoad(state, index);
             if (Math.abs(loads[index] - publishedLoad) > Math.max(resolution, LOAD_TOLERANCE * loads[index])) {
                 state.clearThreadLoads().addAllThreadLoads(Ints.asList(loads));
                 return;
             }
         }
+    }
+
+    private static int getThreadLoad(PlacementStateOrBuilder state, int threadIndex) {
+        return threadIndex < state.getThreadLoadsCount() ? state.getThreadLoads(threadIndex) : 0;
     }
 
     private void removeCostlyTransfer(PlacementState.Builder state) {
@@ -174,10 +179,7 @@ final class LoadBalancer {
                             ? loadsByShard[shard]
                             : 0)
                     .toArray();
-            transfers.addAll(planTransfers(
-                    threadLoadsByShard,
-                    peers,
-                    peer -> Iterables.get(peer.state().getThreadLoadsList(), index, 0)));
+            transfers.addAll(planTransfers(threadLoadsByShard, peers, peer -> getThreadLoad(peer.state(), index)));
         }
         return transfers;
     }

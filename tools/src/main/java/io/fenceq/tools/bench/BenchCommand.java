@@ -166,7 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
             overrides.putAll(Splitter.on(',').withKeyValueSeparator('=').split(fields));
             workloads.add(workloadOptions.applyRate(WorkloadReader.readFile(file, overrides)));
         }
-        RunOptions options = createRunOptions(report::printProgress);
+        RunOptions options = createRunOptions(line -> {});
         report.printLine(ReportTable.HEADER);
         for (Workload workload : workloads) {
             RunResult result = runWorkload(workload, options);

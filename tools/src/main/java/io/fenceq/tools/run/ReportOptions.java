@@ -31,11 +31,6 @@ public final class ReportOptions {
         command.commandLine().getOut().println(line);
     }
 
-    /** Uses standard error, so that standard output can be a table. */
-    public void printProgress(String line) {
-        command.commandLine().getErr().println(line);
-    }
-
     /** Prints the summary, writes the report, and returns the exit status. */
     public int publishResult(RunResult result, List<String> failures, Map<String, ?> extraFields) throws IOException {
         printLine("\n" + ReportSummary.formatResult(result, failures).stripTrailing());

@@ -72,6 +72,11 @@ The busiest thread is the leader's loop, at 2.3 µs per task, so one group ends 
 **In the next 4 s at 600,000 tasks/s, every run fell behind:** to 335,000 and 535,000 tasks/s before, and to 429,000, 250,000 and 344,000 after. Two causes were found afterwards and removed, a growing log and full collections (see [the log](log-encoding.md#the-size-of-the-log)).
 That rate was not run again, so the disk may be a third.
 
+## Fault tests
+
+`chaos --seconds 90` with store and broker faults passed with seed 7. Later, with seed 11 on cores that other load saturated, it **failed the limit of 32 s on a task's wait**, with 66 s.
+Two further runs of that seed at the same time, with the tables on and off, failed alike (109 and 113 s). So the tables are not the cause. The likely one is the lack of CPU, which needs a run on an idle machine.
+
 ## What failed, and what remains
 
 - **The guess that a table which fits the cache is cheap was wrong.** With tasks that live 1 ms, so that the tables are tiny, apply took 3.2 µs instead of 3.7. Parsing, hashing, probing and comparing take about 60 ns per mutation and replica

@@ -62,3 +62,8 @@ With uniform delays, retrying the seal with a newer epoch first failed at seed 2
 | Publish before the seal | 3,827 | 1 |
 | Retry the seal with a newer epoch | 4,084 | 7 |
 | Copy rows that are older than the applied commits | 64,921 | 3 |
+
+The first run of the manual's procedure, with 24 nodes on starved CPUs, found what the simulation had not: two brokers looped for ever. The dispatcher keeps the partitions of slow groups
+in sets of their own, and looked a partition's group up in the layout. When a publication changed that under a running tenure, it removed the partition from the wrong set. It now asks the tenure, whose location is constant.
+
+In the first `chaos` runs, a fifth of the writes timed out after a second. A plan then needed minutes for its 512 probes, and freezes expired. The probes and drops are now one request per group, and a command resends a small write after 50 ms.

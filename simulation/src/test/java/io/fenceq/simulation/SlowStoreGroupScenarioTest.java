@@ -8,10 +8,18 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.fenceq.client.WorkerOptions;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.simulation.runtime.Node;
+import io.fenceq.store.LayoutCodec;
+import io.fenceq.store.LayoutRow;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.StoreLayout;
+import io.fenceq.store.WriteOperation;
 import io.fenceq.store.testing.KnownIssue;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +64,28 @@ class SlowStoreGroupScenarioTest {
             assertEquals(TASKS_PER_QUEUE + index, handledQueues.count("group-0"));
         }
         scenario.runUntil(() -> handledQueues.count("group-1") == TASKS_PER_QUEUE);
+    }
+
+    /** A tenure that has followed a seal outlasts the layout's change of its shard's group. The dispatcher used to loop for ever. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void drainsBothGroupsWhenTheLayoutChangesWhileOneIsSlow() {
+        var scenario = createBacklogs(1, 0, SECOND * 9 / 10);
+        for (int index = 1; index <= 4; index++) enqueueTask(scenario, "group-1", TASKS_PER_QUEUE + index);
+        Multiset<String> handledQueues = startWorker(scenario);
+        scenario.runUntil(() -> handledQueues.count("group-0") > 0);
+
+        var unused = scenario.store.enableMoves();
+        var row = new Mutations.Builder();
+        StoreLayout swapped = new StoreLayout(1, 2, List.of(1, 0)).withVersion(1);
+        row.put(LayoutRow.createKey(), LayoutCodec.encode(swapped), Mutations.NEVER_EXPIRES);
+        List<WriteOperation> publication =
+                List.of(LayoutRow.createBinding(1), new WriteOperation.Commit(LayoutRow.SLOT, 1, 1, 1, 0, row.build()));
+        scenario.store.setWriteInterceptor((nodeName, operations, delivery) -> false);
+        scenario.store.connect(new Node(scenario.scheduler, "command")).write(0, publication, results -> {});
+
+        scenario.runUntil(() -> handledQueues.size() == 2 * TASKS_PER_QUEUE + 4);
+        assertEquals(swapped, scenario.store.getLayout());
     }
 
     @Test

@@ -81,8 +81,9 @@ final class Dispatcher {
         return !slowGroups.isEmpty();
     }
 
+    /** Changes only with {@link #setSlowGroups}, because a tenure's group is constant. That of the layout is not. */
     boolean isSlow(QueuePartition partition) {
-        return hasSlowGroups() && slowGroups.contains(context.layout.getGroup(partition.getShardId()));
+        return hasSlowGroups() && slowGroups.contains(partition.getStoreGroup());
     }
 
     void reportDeletion(QueuePartition partition) {

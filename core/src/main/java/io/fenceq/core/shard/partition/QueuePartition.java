@@ -96,6 +96,10 @@ public final class QueuePartition extends Row {
         return storage.getShardId();
     }
 
+    public int getStoreGroup() {
+        return storage.tenure.getLocation().group();
+    }
+
     public ShardStorage getStorage() {
         return storage;
     }

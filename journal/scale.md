@@ -381,7 +381,7 @@ one of those brokers about 4 ms. Log and row writes per replica were extrapolate
 
 ## Results of 0.4.0
 
-[The manual](../docs/scaling.md#measurements) has the tables. Only the runs of dfea360 used the frozen source.
+[The next section](#tables-of-040-and-041) has the tables. Only the runs of dfea360 used the frozen source.
 
 | Runs | Build |
 |---|---|
@@ -438,7 +438,138 @@ verdict moves shards and streams.
 
 In the model, one node drains 43 times in 250 s that way. Allowing the early return only before a relapse makes it at most 4. That change has not run on a cluster.
 
-## 100 machines with namespaces
+## Tables of 0.4.0 and 0.4.1
+
+All figures are single runs of 0.4.0 on shared virtual machines with AMD EPYC cores, on JDK 25, with fsync, 0.5% store timeouts and checked histories.
+Each machine's traffic passes through a tunnel process that carries about 40,000 packets/s each way, with a round trip of 2 ms when idle. **That network, and not the CPU, limits these runs.**
+Processors differ by up to a factor of two between machines. Ping is the median server's round trip under load, and steal is that of the worst server.
+
+### Throughput by size
+
+Each 8-core machine ran one broker and one store node with default settings, under `scale` with its 40,000 queues and 6,000 workers. A run measured 10 s after a warm-up of 18 to 35 s,
+and consecutive runs shared a cluster. The shared group has 48 partitions. No run in the table had a violation or a failed enqueue.
+
+| Machines | Ordering groups | Tasks/s | Dispatch p50 (ms) | p99 | Ping (ms) | Steal (cores) |
+|---|---|---|---|---|---|---|
+| 3 | Separate | **60,000**, three cold starts on different machines | 17; 47; 27 | 61; 132; 10,068 | 4.8; 12.5; 6.2 | 0.4; 1.8; 0.1 |
+| | Separate | 75,000 | 25 | 135 | 5.9 | 0.2 |
+| | Separate | 90,000 | 29 | 195 | 6.5 | 0.3 |
+| | Shared | 60,000; 54,600 completed | 312 | 6,763 | 6.0 | 0.2 |
+| | Shared | 75,000 | 61 | 1,452 | 9.1 | 0.8 |
+| 6 | Separate | 102,000 | 29 | 77 | 9.3 | 0.6 |
+| | Separate | **126,000** | 28 | 85 | 8.7 | 0.3 |
+| | Shared | **102,000** | 29 | 86 | 6.8 | 0.4 |
+| | Shared | 126,000 | 32 | 102 | 8.4 | 0.2 |
+| 12 | Separate | 144,000 | 19 | 57 | 6.1 | 0.8 |
+| | Separate | **180,000** | 22 | 71 | 7.7 | 0.9 |
+| | Shared | **144,000** | 24 | 91 | 6.9 | 1.0 |
+| | Shared | 180,000 | 30 | 120 | 9.2 | 0.8 |
+| 24 | Separate | **204,000** | 16 | 63 | 5.2 | 1.3 |
+| | Separate | 264,000 | 79 | 3,070 | 22.8 | 1.7 |
+| | Shared | **204,000** | 21 | 75 | 7.2 | 0.6 |
+
+Bold is the highest tested rate at which a run had a p99 under 100 ms. The goals of 40,000 tasks/s per machine on 3 machines, and of 80% of linear on 24, are missed: they are 20,000 and 43%.
+At 180,000 and 204,000 tasks/s, and with the shared group at 60,000, the cluster drained one broker as [slow](../docs/slow-machines.md). On one further set of three machines, a cold start into
+75,000 tasks/s and the following run at 90,000 did not clear their backlog.
+
+### Zones and power loss
+
+| Three 4-core machines | Result |
+|---|---|
+| `peer` at 1,000 tasks/s without store timeouts, with a ping of 39.6 ms between all machines and the client; steal 0.6 | p50 80 ms and p99 108 ms, which are 2.0 and 2.7 round trips |
+| The `chaos` workload, with 7 power losses on all machines and 3 on one | No violation and no failed enqueue in 415,814 tasks; equal checksums |
+
+### Cost per task
+
+`reference` at 30,000 tasks/s, measured for 8 to 20 s. At a fixed rate, more brokers leave fewer tasks to share a packet, a store request or a wake-up, so **the cost per task grows with the cluster**.
+Add brokers for load, and not in advance.
+
+| Brokers | Store nodes | Packets sent by servers | Commits | Write requests | Broker CPU (µs) | Store CPU (µs) | p50 / p99 (ms) | Ping (ms) | Steal (cores) |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 | 3, on the same machines | 3.2 | 1.52 | 0.10 | 165 | 102 | 15 / 61 | 5.3 | 0.5 |
+| 24 | 24, on the same machines | 8.1 | 1.99 | 1.42 | 755 | 869 | 7 / 23 | 2.5 | 1.6 |
+| 100 | 24, on others | 17.1 | 1.88 | 1.54 | 1,665 | 646 | 13 / 39 | 2.1 | 0.3 |
+| 400 | 24, on others | 25.6 | 1.87 | 1.78 | 2,967 | 594 | 15 / 56 | 2.0 | 0.5 |
+
+The 100 and 400 brokers ran on 50 and 80 machines of 4 cores, with one client thread, one owner thread, `--warm-up-seconds 1`, a class archive and
+`-XX:+UseSerialGC -Xmx384m -XX:TieredStopAtLevel=1 -XX:+UseLargePages`. The median of 400 brokers is 7.4 pings; the goal is 4.5.
+
+### Rolling restart of 400 brokers
+
+The same cluster and load. No enqueue failed, and there was no violation. The goal of a p99 of at most 80 ms, within 1.2 times that without restarts, is missed.
+
+| | Tasks | p50 (ms) | p99 | p99.9 | Longest wait | Fenced commits; with completions | Ping p50 / p99 (ms) | Steal (cores) |
+|---|---|---|---|---|---|---|---|---|
+| No restart, for 20 s | 1.5 million | 15 | 56 | 97 | 0.3 s | 12; 2 | 2.0 / 11 | 0.5 |
+| Every broker restarted in 5 minutes | 9.6 million | 20 | 117 | 278 | 1.3 s | 597; 63 | 2.5 / 21 | 0.3 |
+| The same, and 40 brokers paused for 5 s | 9.6 million | 23 | 117 | 315 | 1.8 s | 896; 176 | 2.6 / 22 | 0.7 |
+
+### 100 and 1,000 machines
+
+Each broker had a machine with one core, in three zones, under `reference`. The faults were: 5% of the brokers killed, 5% paused, each node of replica set 0 killed in turn, and one zone cut off for 25 to 30 s.
+
+| Brokers | Store nodes | Tasks/s | Result | Ping (ms) | Steal of a broker's core, median |
+|---|---|---|---|---|---|
+| 89 | 9 | 6,000 | All 1.2 million tasks completed, with no violation and no failed enqueue. The p99 was 606 ms, and the longest wait 3.8 s. | 2.3 | 0.0 |
+| 961 | 24 | 30,000 | **The cluster collapsed before the first fault, and did not recover.** It completed 9% of 6 million tasks in 250 s. No violation was reported until then, but the run ended before its check for lost tasks and its count of failed enqueues. | 35 | 0.3 |
+
+400 brokers are the largest cluster that is shown to carry 30,000 tasks/s.
+
+### Large clusters with 0.4.1
+
+Release 0.4.1 removes three suspected causes of that collapse: announcements to every gateway, links that close after late answers, and repeated removals of live brokers.
+**It has not run on separate machines, so it is not shown that 961 brokers now work.** Their throughput, their latency and their recovery from faults are unmeasured.
+
+| Simulated brokers, each with one worker slot | 16 | 64 | 160 | 400 | 1,000 |
+|---|---|---|---|---|---|
+| Frames between brokers per task, at the start of a backlog | 13 | 17 | 19 | 19 | 21 |
+| In a lasting backlog | 22 | 19 | 18 | 20 | 19 |
+
+```sh
+mvn -pl simulation -am -Dtest='BacklogMessageCostTest#costStays*' -Dfenceq.brokerCounts=16,64,160,400,1000 test
+```
+
+160 real brokers and one store node ran once on one 32-core machine, in 27 GiB and at a lower priority than its other load. `bench` offered 540 tasks/s for 50 s to workers that could run 500.
+All 26,924 tasks completed, with no violation and no failed enqueue. The cold brokers completed no task in the first 12 s, and then about 300 to 500 a second.
+An earlier run with 128 brokers, at a load average of up to 480 and before the last of the three changes, completed almost nothing in 110 s. So reserve CPUs, and raise the load on a new cluster gradually.
+
+## 125 machines with namespaces
 
 **Question.** The simulation has no cost of CPU time, connections or packets, and one machine cannot lose a zone or its power. With [links on demand](namespaces.md), do real brokers on
 separate machines keep few links, carry `reference` at its full rate, and survive the whole script of faults? The answer decides whether 1,000 machines are worth trying.
+
+**Setup.** Build c4538634 on default settings, on virtual machines of 2 cores: 81 brokers and 24 store nodes in three zones, and 20 generators of `reference`. The store had 8 replica sets
+and 0.5% timeouts. It took 60 core-hours. These are consecutive single runs on one cluster, and each ended with the check for lost tasks. None had a violation or a failed enqueue.
+
+| Run | Tasks/s | Tasks | Dispatch p50 (ms) | p99 | Longest wait (s) | Send lag p99 (ms) |
+|---|---|---|---|---|---|---|
+| Cold, 20 s measured | 10,057 | 0.4 million | 22 | 486 | 1.9 | 33 |
+| Healthy, 30 s | 30,049 | 2.3 million | 32 | 245 | 0.8 | 18 |
+| Faults, 210 s | 29,999 | 6.6 million | 32 | 392 | 7.0 | 13 |
+| Healthy, 60 s | 30,034 | 2.3 million | 26 | 157 | 1.1 | 10 |
+
+| Fault | Longest wait (s) | Fewest completions in a second |
+|---|---|---|
+| None | 1.2 | 28,858 |
+| 4 brokers killed; started 10 s later | 1.9; 2.5 | 25,378; 28,447 |
+| 4 brokers paused; resumed 10 s later | 1.7; 0.9 | 27,738; 29,023 |
+| Each node of replica set 0 killed in turn | 1.5 | 27,706 |
+| A zone, with 27 brokers, 8 store nodes and the membership's leader, cut off; reconnected 30 s later | 4.0; 7.0 | 16,711; 22,919 |
+
+| Last run | Busy cores, median; highest | Steal, median; highest | TCP segments sent per task, with acknowledgments |
+|---|---|---|---|
+| Brokers | 0.65; 1.09 | 0.21; 1.22 | 2.8 to clients, 2.3 to brokers, 1.9 to the store |
+| Store nodes | 1.32; 1.48 | 0.26; 0.69 | 3.2 |
+| Generators | 1.08; 1.37 | 0.24; 0.90 | 3.1 |
+
+The servers sent 10.2 segments per task; 100 brokers of 0.4.0, on other machines and without zones, sent 17.1. The busy cores include the test network's tunnels.
+
+**Answer.** The script passes at the full rate. Three results are worse than expected:
+
+- **The p99 misses 100 ms.** The store's machines used 1.6 of their 2 cores, steal included, and single machines lost half of their CPU time to steal. Nearly all stack samples of running threads were in
+  `epoll_wait`, `fsync` or a socket call, so they show no hot spot in the product. A run with larger store machines would separate the two causes.
+- **The 81 brokers had about 6,800 connections with each other, which is a full mesh,** and sent 1.5 data segments per task on them. The simulation of 100 has 2,918 links and 0.8 frames.
+  **Wrong guess:** that namespaces grow together. Each generator creates its own, and that build gave the first ones most shards. [Blocks](namespaces.md#placement) followed, and have not run on separate machines.
+  The generators' 1,000 samples of watermarks per second also reach every owner from any broker.
+- **The zone's return cost more than its loss.** Its brokers joined within 3 s, but 17 of them found the leaders of their last replica set only after 5 to 7 s, as did one store node its peer.
+  A joining broker takes shards without having reached their group, and reports that only after 3 s. That fits the wait of 7 s, but it was not traced.

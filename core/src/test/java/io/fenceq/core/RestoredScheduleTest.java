@@ -314,6 +314,16 @@ class RestoredScheduleTest {
     }
 
     @Test
+    void endsOnlyThePausesOfEarlierRestoresWithTheFileOfAnEarlierBackup() {
+        setPaused("payouts", true);
+        backUpAndRestore();
+        backUpAndRestore();
+
+        assertTrue(endReplay("queue: 'payouts' paused: false"));
+        assertFalse(endReplay("queue: 'fees' paused: false"));
+    }
+
+    @Test
     void resumesAQueueThatAnEarlierReleaseRestoredOnlyAtTheVersionOfTheBackup() {
         broker.restartWithWrites(broker.convertSnapshot((key, value) -> key[0] != RowKeys.QUEUE_NAME
                 ? value

@@ -225,8 +225,10 @@ public final class CatalogOperation extends RequestOperation {
             replyWithQueue(queue);
             return;
         }
-        // The request can come from the file of another backup.
-        boolean wasPaused = queue.hasWasPausedInBackup() ? queue.getWasPausedInBackup() : ending.getPaused();
+        // The request can come from the file of another backup, which must not end an operator's pause.
+        boolean isFileDecisive =
+                ending.hasPaused() && (!queue.hasWasPausedInBackup() || queue.getWasPausedOnlyByRestore());
+        boolean wasPaused = isFileDecisive ? ending.getPaused() : queue.getWasPausedInBackup();
         var update = UpdateQueueRequest.newBuilder().setQueue(queue.getName());
         update.getSettingsBuilder().setPaused(wasPaused && queue.getSettings().getPaused());
         updateQueue(update.build());

@@ -108,6 +108,8 @@ public final class RestoredRows {
     /** The version stays, so a partition's copy is older than the catalog's exactly if it was before. */
     private static byte[] pauseQueue(byte[] value) {
         QueueDescriptor.Builder queue = RowValues.parseValue(QueueDescriptor.parser(), value).toBuilder();
+        queue.setWasPausedOnlyByRestore(ReplayMonitor.isPausedByRestore(queue.build())
+                && (!queue.getWasPausedInBackup() || queue.getWasPausedOnlyByRestore()));
         queue.setWasPausedInBackup(queue.getSettings().getPaused());
         queue.getSettingsBuilder().setPaused(true);
         return queue.setAwaitsReplay(true).clearIsCreatedDuringReplay().build().toByteArray();

@@ -59,6 +59,7 @@ public final class Broker implements AutoCloseable {
     private final ClientServer clientServer;
     private final Member self;
     private final BrokerLocation location;
+    private final int httpThreadCount;
 
     // Core thread only.
     private long clusterId = Handshake.UNKNOWN_CLUSTER_ID;
@@ -127,6 +128,7 @@ public final class Broker implements AutoCloseable {
                 getAdvertisedAddress(config, config.listenAddress(), clientServer.getPort()),
                 /* isDraining= */ false);
         location = config.location();
+        httpThreadCount = config.httpThreadCount();
         LOG.info(
                 "Broker {} serves clients on {} and brokers on {}",
                 self.name(),
@@ -204,7 +206,7 @@ public final class Broker implements AutoCloseable {
                         new BufferedSecureRandom(),
                         clientServer.getOutputBudget()))
                 .toList();
-        List<Gateway> gateways = core.createGateways(threads, AuditLog::recordOperatorAction);
+        List<Gateway> gateways = core.createGateways(threads, httpThreadCount, AuditLog::recordOperatorAction);
         var pendingCount = new AtomicInteger(gateways.size());
         Streams.forEachPair(
                 gatewayLoops.stream(),

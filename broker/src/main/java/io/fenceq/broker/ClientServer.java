@@ -1,5 +1,6 @@
 package io.fenceq.broker;
 
+import io.fenceq.broker.connection.ClientThreadSelector;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.broker.access.AccessControl;
@@ -55,11 +56,13 @@ final class ClientServer {
             Function<EventLoop, RoleLoop<Gateway>> gatewayLoopFactory)
             throws IOException {
         callGate = new CallGate(isDrainedAsSlow);
-        budgets = BufferBudgets.create(config.bufferBudgetBytes(), config.clientThreadCount());
+        int threadCount = config.clientThreadCount() + config.httpThreadCount();
+        budgets = BufferBudgets.create(config.bufferBudgetBytes(), threadCount);
         eventLoops = EventLoops.createEventLoopGroup(
                 "fenceq-client",
-                config.clientThreadCount(),
-                config.batchInterval().toNanos());
+                threadCount,
+                config.batchInterval().toNanos(),
+                new ClientThreadSelector(config.clientThreadCount(), config.httpThreadCount())::selectThread);
         gatewayLoops = Streams.stream(eventLoops)
                 .map(eventLoop -> gatewayLoopFactory.apply((EventLoop) eventLoop))
                 .toList();

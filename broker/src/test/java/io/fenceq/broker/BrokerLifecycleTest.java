@@ -258,6 +258,7 @@ class BrokerLifecycleTest {
                             "127.0.0.1:0",
                             null,
                             1,
+                            0,
                             BUFFER_BUDGET_BYTES,
                             Duration.ofMillis(millis),
                             BrokerLocation.UNKNOWN,

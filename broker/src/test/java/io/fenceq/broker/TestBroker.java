@@ -62,6 +62,7 @@ final class TestBroker implements AutoCloseable {
                         "127.0.0.1:0",
                         null,
                         2,
+                        1,
                         bufferBudgetBytes,
                         Duration.ZERO,
                         BrokerLocation.UNKNOWN,

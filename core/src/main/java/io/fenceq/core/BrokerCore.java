@@ -89,8 +89,12 @@ public final class BrokerCore implements Role {
         membership.addSnapshotListener(owners.get(0)::setSnapshot);
     }
 
-    /** Creates this broker's gateways, one for each of {@code threads}. Call it once. */
-    public List<Gateway> createGateways(List<GatewayThread> threads, AuditListener auditListener) {
+    /**
+     * Creates this broker's gateways, one for each of {@code threads}. Call it once. The last {@code httpThreadCount} are often
+     * unused, so their shares of the limits are additional, and the others divide the whole limits.
+     */
+    public List<Gateway> createGateways(List<GatewayThread> threads, int httpThreadCount, AuditListener auditListener) {
+        int clientThreadCount = threads.size() - httpThreadCount;
         long incarnation = membership.getIncarnation();
         List<Gateway> gateways = new ArrayList<>();
         for (GatewayThread thread : threads) {
@@ -100,11 +104,12 @@ public final class BrokerCore implements Role {
                 OwnerRole owner = owners.get(target.index());
                 return LocalLink.connect(thread.executor(), listener, owner.executor, owner::acceptGateway);
             };
+            int shareCount = gateways.size() < clientThreadCount ? clientThreadCount : threads.size();
             var gateway = new Gateway(
                     new Context(
                             context.nodeName,
                             context.layout,
-                            context.options.scaleLimits((double) owners.size() / threads.size()),
+                            context.options.scaleLimits((double) owners.size() / shareCount),
                             thread.clock(),
                             thread.random(),
                             context.metrics.createForThread()),

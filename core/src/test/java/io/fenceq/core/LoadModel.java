@@ -109,6 +109,7 @@ final class LoadModel implements Clock {
         gateway = core.createGateways(
                         List.of(new GatewayThread(
                                 action -> schedule(0, action), this, peers, random, new MemoryBudget(256 << 20))),
+                        0,
                         (caller, request, response) -> {})
                 .get(0);
         runSeconds(1);

@@ -467,6 +467,7 @@ final class SingleBroker implements Clock {
         PeerConnector peers = (member, listener) -> peerConnector.connect(member, listener);
         gateways = core.createGateways(
                 Collections.nCopies(gatewayCount, new GatewayThread(handOffs::add, this, peers, random, outputBudget)),
+                0,
                 (caller, request, response) -> {});
         gateway = gateways.get(0);
         runUntil(() -> core.getStatus().isSettled(), nowNanos + 1_000 * MILLISECOND);

@@ -1,5 +1,8 @@
 package io.fenceq.transport;
 
+import java.util.function.ToIntFunction;
+import io.netty.channel.ChannelFuture;
+import com.google.common.collect.Iterables;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -27,16 +30,27 @@ public final class EventLoops {
 
     /** Returns an event loop with its own thread, whose name starts with {@code threadName}. */
     public static EventLoop createEventLoop(String threadName) {
-        return createEventLoopGroup(threadName, 1, 0).next();
+        return createEventLoop(threadName, 0);
     }
 
-    /** Under load, each loop iterates once per {@code intervalNanos}; 0 sets no limit. */
-    public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount, long intervalNanos) {
+    /** Under load, the loop iterates once per {@code intervalNanos}; 0 sets no limit. */
+    public static EventLoop createEventLoop(String threadName, long intervalNanos) {
+        return createEventLoopGroup(threadName, 1, intervalNanos, channel -> 0).next();
+    }
+
+    /** {@code threadSelector} returns the index of the event loop with which a channel is registered. */
+    public static EventLoopGroup createEventLoopGroup(
+            String threadName, int threadCount, long intervalNanos, ToIntFunction<Channel> threadSelector) {
         IoHandlerFactory handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName), handlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
                 return new PacedEventLoop(this, executor, factory, intervalNanos);
+            }
+
+            @Override
+            public ChannelFuture register(Channel channel) {
+                return ((EventLoop) Iterables.get(this, threadSelector.applyAsInt(channel))).register(channel);
             }
         };
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerListenAddress host:port for other brokers; port 0 selects a free port
  * @param advertisedHost the host under which others reach both ports; null for the hosts that the broker listens on
  * @param clientThreadCount the number of event loops for client connections
+ * @param httpThreadCount the number of further event loops, which get connections only while many are HTTP/1
  * @param bufferBudgetBytes the limit on all incomplete input from clients, and separately on their unread output
  * @param batchInterval the time between iterations of a busy event loop. 5 ms halved the packets of 24 brokers, but it
  *     delays a task several times, so the default is zero. Set it when the network's packet rate is the limit. See journal/scale.md.
@@ -32,6 +33,7 @@ public record BrokerConfig(
         String peerListenAddress,
         @Nullable String advertisedHost,
         int clientThreadCount,
+        int httpThreadCount,
         long bufferBudgetBytes,
         Duration batchInterval,
         BrokerLocation location,
@@ -65,6 +67,11 @@ public record BrokerConfig(
                 MAX_CLIENT_THREAD_COUNT,
                 clientThreadCount);
         checkArgument(
+                httpThreadCount >= 0 && httpThreadCount <= MAX_CLIENT_THREAD_COUNT,
+                "the HTTP thread count must be 0 to %s but is %s",
+                MAX_CLIENT_THREAD_COUNT,
+                httpThreadCount);
+        checkArgument(
                 ownerThreadCount >= 1 && ownerThreadCount <= OwnerThread.MAX_COUNT_PER_BROKER,
                 "the owner thread count must be 1 to %s but is %s",
                 OwnerThread.MAX_COUNT_PER_BROKER,
@@ -76,7 +83,7 @@ public record BrokerConfig(
                 batchInterval.toMillis());
     }
 
-    /** A broker with one owner thread, no batch interval and an unknown location. */
+    /** A broker with one owner thread, no HTTP thread, no batch interval and an unknown location. */
     public BrokerConfig(
             String name,
             String listenAddress,
@@ -90,6 +97,7 @@ public record BrokerConfig(
                 peerListenAddress,
                 advertisedHost,
                 clientThreadCount,
+                0,
                 bufferBudgetBytes,
                 Duration.ZERO,
                 BrokerLocation.UNKNOWN,
@@ -100,6 +108,12 @@ public record BrokerConfig(
     /** The default threads are few, because each wake-up costs more CPU than the messages that it handles. */
     public static int computeClientThreadCount(int coreCount) {
         return Ints.constrainToRange(coreCount / CORES_PER_THREAD, 1, MAX_DEFAULT_THREAD_COUNT);
+    }
+
+    /** A task over HTTP costs its gateway about three times as much as its owner. */
+    public static int computeHttpThreadCount(int coreCount) {
+        int clientThreadCount = computeClientThreadCount(coreCount);
+        return Ints.constrainToRange(coreCount - clientThreadCount, 0, 2 * clientThreadCount);
     }
 
     /** A task costs its owner about twice as much as its gateway. */

@@ -39,7 +39,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         if (input.readableBytes() < Integer.BYTES) return;
-        List<ChannelHandler> handlers = input.getInt(input.readerIndex()) == HTTP2_PREFIX
+        boolean isHttp2 = input.getInt(input.readerIndex()) == HTTP2_PREFIX;
+        if (isHttp2) ClientThreadSelector.stopCounting(context.channel());
+        List<ChannelHandler> handlers = isHttp2
                 ? List.of(Http2Handler.create(connection, service))
                 : createHttp1Handlers();
         for (ChannelHandler handler : Lists.reverse(handlers))

@@ -18,8 +18,7 @@ public final class OwnerLoop<R extends Role> {
 
     public OwnerLoop(String threadName, Duration batchInterval, Consumer<Throwable> onFatalError) {
         roleLoop = new RoleLoop<>(
-                EventLoops.createEventLoopGroup(threadName, 1, batchInterval.toNanos())
-                        .next(),
+                EventLoops.createEventLoop(threadName, batchInterval.toNanos()),
                 onFatalError);
     }
 

@@ -75,9 +75,17 @@ public final class BrokerCommand implements Callable<Integer> {
     @Nullable
     String advertisedHost;
 
-    @Option(names = "--client-threads", paramLabel = "N", description = "Threads for client connections.")
-    int clientThreadCount =
-            BrokerConfig.computeClientThreadCount(Runtime.getRuntime().availableProcessors());
+    @Option(names = "--client-threads", paramLabel = "N", description = "Threads for client connections. The default depends on the cores.")
+    @Nullable
+    Integer clientThreadCount;
+
+    @Option(
+            names = "--http-threads",
+            paramLabel = "N",
+            description =
+                    "Further client threads, which get connections only while many are HTTP/1. The default depends on the cores. With --client-threads it is 0.")
+    @Nullable
+    Integer httpThreadCount;
 
     @Option(
             names = "--owner-threads",
@@ -139,20 +147,21 @@ public final class BrokerCommand implements Callable<Integer> {
                 warmUpSeconds);
         StoreLocation location =
                 StoreLocation.parse(store, new WriteTimeouts(node.timeouts.rate, node.timeouts.timeoutMillis));
+        int coreCount = Runtime.getRuntime().availableProcessors();
         BrokerConfig config = new BrokerConfig(
                 name,
                 listenAddress,
                 peerListenAddress,
                 advertisedHost,
-                clientThreadCount,
+                requireNonNullElse(clientThreadCount, BrokerConfig.computeClientThreadCount(coreCount)),
+                requireNonNullElse(httpThreadCount, clientThreadCount == null ? BrokerConfig.computeHttpThreadCount(coreCount) : 0),
                 BrokerConfig.getDefaultBufferBudgetBytes(),
                 Duration.ofMillis(batchMillis),
                 parseLocation(),
                 requireNonNullElse(
                         ownerThreadCount,
                         location.database() == null
-                                ? BrokerConfig.computeOwnerThreadCount(
-                                        Runtime.getRuntime().availableProcessors())
+                                ? BrokerConfig.computeOwnerThreadCount(coreCount)
                                 : 1),
                 node.isKeptWhenSlow);
         node.logging.configureLogging(name);

@@ -133,6 +133,7 @@ final class BrokerWarmUp {
                 "127.0.0.1:0",
                 null,
                 THREAD_COUNT,
+                0,
                 BrokerConfig.getDefaultBufferBudgetBytes(),
                 Duration.ZERO,
                 BrokerLocation.UNKNOWN,

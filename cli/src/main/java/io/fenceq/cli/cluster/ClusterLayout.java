@@ -74,6 +74,7 @@ public final class ClusterLayout {
         command.addAll(List.of(
                 ClusterNode.BROKER_ROLE,
                 "--client-threads=" + BrokerConfig.computeClientThreadCount(coreCount),
+                "--http-threads=" + BrokerConfig.computeHttpThreadCount(coreCount),
                 "--warm-up-seconds=0"));
         if (options.databaseUrl() == null) {
             command.add("--owner-threads=" + BrokerConfig.computeOwnerThreadCount(coreCount));

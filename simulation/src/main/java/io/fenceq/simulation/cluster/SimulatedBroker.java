@@ -93,7 +93,7 @@ public final class SimulatedBroker {
                         outputBudget))
                 .limit(scheduler.getRandom().nextInt(1, cluster.maxThreadCount + 1))
                 .toList();
-        gateways = core.createGateways(threads, (principal, request, response) -> {});
+        gateways = core.createGateways(threads, 0, (principal, request, response) -> {});
         roles = ImmutableList.<Role>builder()
                 .addAll(gateways)
                 .add(core)

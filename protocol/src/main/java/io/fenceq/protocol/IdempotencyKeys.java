@@ -1,21 +1,28 @@
 package io.fenceq.protocol;
 
-import com.google.common.hash.Hasher;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import io.fenceq.protocol.v1.LeasedTask;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.HexFormat;
 
 /** The formula of {@code LeasedTask.idempotency_key}. Downstream systems store its results, so it must never change. */
 public final class IdempotencyKeys {
     private IdempotencyKeys() {}
 
     public static String computeKey(LeasedTask task) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        for (ByteString part : List.of(task.getQueueBytes(), task.getOrderingKeyBytes(), task.getTaskKeyBytes())) {
-            hasher.putInt(part.size()).putBytes(part.asReadOnlyByteBuffer());
-        }
-        return hasher.hash().toString();
+        // The getters of bytes would make the message drop its strings, which its other readers need.
+        byte[] queue = task.getQueue().getBytes(UTF_8);
+        byte[] orderingKey = task.getOrderingKey().getBytes(UTF_8);
+        byte[] taskKey = task.getTaskKey().getBytes(UTF_8);
+        ByteBuffer input = ByteBuffer.allocate(3 * Integer.BYTES + queue.length + orderingKey.length + taskKey.length)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        input.putInt(queue.length).put(queue);
+        input.putInt(orderingKey.length).put(orderingKey);
+        input.putInt(taskKey.length).put(taskKey);
+        return HexFormat.of().formatHex(Hashing.sha256().hashBytes(input.array()).asBytes());
     }
 
     public static LeasedTask addKey(LeasedTask task) {

@@ -11,7 +11,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -206,14 +205,12 @@ public final class JsonReader {
         return value;
     }
 
-    /** A stream of code points would take milliseconds for a large payload. */
+    /** The compiler removes this loop for a Latin-1 string, which nearly every large payload is. */
     private static boolean hasUnpairedSurrogate(String text) {
-        try {
-            var unused = Utf8.encodedLength(text);
-            return false;
-        } catch (IllegalArgumentException e) {
-            return true;
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isSurrogate(text.charAt(index))) return !UTF_8.newEncoder().canEncode(text);
         }
+        return false;
     }
 
     private static @Nullable EnumValueDescriptor findEnumValue(FieldDescriptor field, String name) {

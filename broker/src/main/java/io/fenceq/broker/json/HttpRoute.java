@@ -61,7 +61,8 @@ public record HttpRoute(HttpMethod method, List<String> segments, ApiOperation o
 
     boolean matchesPath(List<String> pathSegments) {
         if (pathSegments.size() != segments.size()) return false;
-        for (int index = 0; index < segments.size(); index++) {
+        // Routes differ in their last segments.
+        for (int index = segments.size() - 1; index >= 0; index--) {
             if (!isVariable(index) && !segments.get(index).equals(pathSegments.get(index))) return false;
         }
         return true;

@@ -1,5 +1,6 @@
 package io.fenceq.broker.sqs;
 
+import java.util.HexFormat;
 import static io.fenceq.broker.sqs.SqsException.createInvalidParameter;
 import static io.fenceq.broker.sqs.SqsException.quoteText;
 import static io.fenceq.broker.sqs.SqsException.requireParameter;
@@ -43,7 +44,7 @@ final class MessageContent {
     private MessageContent() {}
 
     static String digestBody(byte[] body) {
-        return MD5.hashBytes(body).toString();
+        return HexFormat.of().formatHex(MD5.hashBytes(body).asBytes());
     }
 
     /** Returns null if there are no attributes. */
@@ -69,9 +70,7 @@ final class MessageContent {
 
     /** Returns {@code text} if XML 1.0 allows all its characters. That excludes what UTF-8 cannot encode. */
     private static String checkCharacters(String description, String text, SqsError error) {
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character >= ' ' && character < Character.MIN_SURROGATE) continue;
+        for (int index = skipCommonCharacters(text, 0); index < text.length(); index = skipCommonCharacters(text, index + 1)) {
             int codePoint = text.codePointAt(index);
             if (Character.isSupplementaryCodePoint(codePoint)) {
                 index++;
@@ -82,6 +81,15 @@ final class MessageContent {
             }
         }
         return text;
+    }
+
+    /** Returns the index of the next control character, surrogate or higher character. The compiler unrolls only so simple a loop. */
+    private static int skipCommonCharacters(String text, int startIndex) {
+        for (int index = startIndex; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character >= Character.MIN_SURROGATE) return index;
+        }
+        return text.length();
     }
 
     /** Validates {@code attributes}, and returns the bytes that they add to the size of their message. */

@@ -1,5 +1,7 @@
 package io.fenceq.broker.sqs;
 
+import java.util.random.RandomGenerator;
+import io.fenceq.broker.runtime.BufferedSecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceq.protocol.v1.LeasedTask;
@@ -15,8 +17,15 @@ record MessageKey(String messageId, String deduplicationId) {
     private static final String PREFIX = "sqs/";
     private static final int SEPARATOR_INDEX = PREFIX.length() + 36;
 
+    /** All threads that call {@link UUID#randomUUID} share one lock. */
+    private static final ThreadLocal<RandomGenerator> RANDOM = ThreadLocal.withInitial(BufferedSecureRandom::new);
+
+    /** The message ID is a random UUID of version 4. */
     static MessageKey createKey(String deduplicationId) {
-        return new MessageKey(UUID.randomUUID().toString(), deduplicationId);
+        RandomGenerator random = RANDOM.get();
+        long highBits = (random.nextLong() & ~0xf000L) | 0x4000L;
+        long lowBits = (random.nextLong() >>> 2) | Long.MIN_VALUE;
+        return new MessageKey(new UUID(highBits, lowBits).toString(), deduplicationId);
     }
 
     /** Returns the key of a task's copy in a dead-letter queue. It is the same for each try, and for no other task. */

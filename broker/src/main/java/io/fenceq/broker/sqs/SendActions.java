@@ -34,22 +34,12 @@ final class SendActions {
     private static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(5);
 
     /** A valid message. {@code byteCount} is its size as SQS counts it. */
-    private record PendingMessage(SendEntry entry, EnqueueTaskRequest task, String bodyDigest, int byteCount) {
+    private record PendingMessage(SendEntry entry, EnqueueTaskRequest task, String messageId, String bodyDigest, int byteCount) {
         SendResult createResult(QueueConfig config, EnqueueTaskResponse response) {
             // The SDKs compare the digests with their request, so a duplicate does not get those of the original.
             return new SendResult(
                     entry.id(),
-                    MessageKey.readKey(LeasedTask.newBuilder()
-                                    .setQueue(config.queue())
-                                    .setQueueId(config.queueId())
-                                    .setPartition(response.getPartition())
-                                    .setTaskId(response.getTaskId())
-                                    .setTaskKey(
-                                            response.hasOriginal()
-                                                    ? response.getOriginal().getTaskKey()
-                                                    : task.getTaskKey())
-                                    .build())
-                            .messageId(),
+                    response.hasOriginal() ? readOriginalKey(config, response).messageId() : messageId,
                     ReceivedMessages.formatSequenceNumber(response.getTaskId()),
                     bodyDigest,
                     MessageContent.digestAttributes(requireNonNullElse(entry.messageAttributes(), Map.of())),
@@ -157,6 +147,16 @@ final class SendActions {
         }
     }
 
+    private static MessageKey readOriginalKey(QueueConfig config, EnqueueTaskResponse duplicate) {
+        return MessageKey.readKey(LeasedTask.newBuilder()
+                .setQueue(config.queue())
+                .setQueueId(config.queueId())
+                .setPartition(duplicate.getPartition())
+                .setTaskId(duplicate.getTaskId())
+                .setTaskKey(duplicate.getOriginal().getTaskKey())
+                .build());
+    }
+
     private static PendingMessage prepareMessage(SqsCall call, QueueConfig config, SendEntry entry) {
         String text = entry.messageBody();
         text = requireParameter("MessageBody", text == null || text.isEmpty() ? null : text);
@@ -181,16 +181,17 @@ final class SendActions {
                 Math.toIntExact(TaskHeaders.countBytes(headers)),
                 0,
                 RequestValidator.MAX_HEADER_BYTES);
+        MessageKey key = MessageKey.createKey(deduplicationId);
         var task = EnqueueTaskRequest.newBuilder()
                 .setQueue(config.queue())
-                .setTaskKey(MessageKey.createKey(deduplicationId).formatTaskKey())
+                .setTaskKey(key.formatTaskKey())
                 .setOrderingKey(groupId)
                 .setPayload(UnsafeByteOperations.unsafeWrap(body))
                 .setDelayMillis(config.delaySeconds() * 1000L)
                 .setUseSharedDelay(true)
                 .setDeduplication(createDeduplication(config, groupId, deduplicationId));
         if (!headers.isEmpty()) task.putAllHeaders(headers);
-        return new PendingMessage(entry, task.build(), MessageContent.digestBody(body), byteCount);
+        return new PendingMessage(entry, task.build(), key.messageId(), MessageContent.digestBody(body), byteCount);
     }
 
     /** The ID of the other scope finds a message that was sent before DeduplicationScope changed. */

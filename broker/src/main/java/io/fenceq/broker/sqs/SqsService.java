@@ -1,5 +1,7 @@
 package io.fenceq.broker.sqs;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JavaType;
@@ -36,7 +38,7 @@ public final class SqsService {
 
     /** Some clients post to the queue's URL instead of the endpoint. Its account ID does not count. */
     private static final Pattern QUEUE_PATH =
-            Pattern.compile("/\\d+/[^/]+/?|(?!" + ApiTarget.PREFIX + ")[\\w/-]+\\.fifo/?");
+            Pattern.compile("/\\d+/[^/]+/?|(?!" + ApiTarget.PREFIX + ")[\\w/-]++\\.fifo/?");
 
     private static final String REQUEST_ID_HEADER = "x-amzn-requestid";
     private static final String TARGET_PREFIX = "AmazonSQS.";
@@ -47,8 +49,10 @@ public final class SqsService {
             "StartMessageMoveTask",
             "CancelMessageMoveTask",
             "ListMessageMoveTasks");
-    private static final Pattern OPERATOR_TARGET =
-            Pattern.compile(Pattern.quote(TARGET_PREFIX) + "((Create|Delete|Purge|Tag|Untag)Queue|SetQueueAttributes)");
+    private static final Set<String> OPERATOR_TARGETS = Stream.of(
+                    "CreateQueue", "DeleteQueue", "PurgeQueue", "TagQueue", "UntagQueue", "SetQueueAttributes")
+            .map(TARGET_PREFIX::concat)
+            .collect(Collectors.toUnmodifiableSet());
     private static final String QUERY_PROTOCOL_ERROR = "<ErrorResponse><Error><Type>Sender</Type><Code>"
             + SqsError.UNSUPPORTED_OPERATION.code + "</Code><Message>The header X-Amz-Target is missing. The SQS Query"
             + " protocol is not supported; use an AWS SDK that speaks the JSON protocol.</Message></Error></ErrorResponse>\n";
@@ -107,7 +111,7 @@ public final class SqsService {
     /** Returns the request's X-Amz-Target if that action needs the permission "administer". */
     public static @Nullable String findOperatorAction(Exchange exchange) {
         String target = exchange.findHeader(TARGET_HEADER);
-        return target != null && OPERATOR_TARGET.matcher(target).matches() ? target : null;
+        return target != null && OPERATOR_TARGETS.contains(target) ? target : null;
     }
 
     public void serveCall(Exchange exchange) {

@@ -1,5 +1,8 @@
 package io.fenceq.broker.sqs;
 
+import java.util.UUID;
+import java.util.HashSet;
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -42,6 +45,17 @@ class MessageKeyTest {
                 MessageKey.readKey(FIRST_STEP).messageId(),
                 MessageKey.readKey(later).messageId());
         assertEquals("q.fifo/8/0/9", MessageKey.createDeadLetterKey(later).deduplicationId());
+    }
+
+    @Test
+    void createsDistinctUuidsOfVersion4() {
+        Set<UUID> ids = new HashSet<>();
+        for (int index = 0; index < 1_000; index++) {
+            UUID id = UUID.fromString(MessageKey.createKey("charge").messageId());
+            assertEquals(List.of(4, 2), List.of(id.version(), id.variant()));
+            ids.add(id);
+        }
+        assertEquals(1_000, ids.size());
     }
 
     private static LeasedTask createStep(int step) {

@@ -116,11 +116,14 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
             return;
         }
         subrequestsById.add(subrequest.request.getId(), subrequest);
-        ShardRequest.Builder copy = subrequest.request.toBuilder().setIsInDoubt(subrequest.call.isInDoubt);
-        if (hasReceivedFrame) copy.setDeadlineMillis(getOwnerDeadlineMillis(subrequest));
-        ShardRequest request = copy.build();
         writer.appendUrgent(0);
-        writer.appendEncoded(0).writeDelimitedMessage(request);
+        FieldWriter output = writer.appendEncoded(0);
+        int lengthOffset = output.beginDelimitedMessage();
+        output.writeFields(subrequest.request);
+        output.writeBool(ShardRequest.IS_IN_DOUBT_FIELD_NUMBER, subrequest.call.isInDoubt);
+        if (hasReceivedFrame)
+            output.writePresentVarint(ShardRequest.DEADLINE_MILLIS_FIELD_NUMBER, getOwnerDeadlineMillis(subrequest));
+        output.endMessage(lengthOffset);
     }
 
     boolean trySendCall(EncodedCall call, long requestId) {

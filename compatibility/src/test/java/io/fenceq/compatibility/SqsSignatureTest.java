@@ -125,6 +125,17 @@ class SqsSignatureTest {
     }
 
     @Test
+    void refusesAnotherSecretAfterAValidSignatureOfTheSameScope() {
+        for (Token token : List.of(PRODUCER, ADMINISTRATOR)) {
+            try (SqsClient client = createClient(token.id(), token.signingSecret())) {
+                client.listQueues();
+            }
+        }
+        assertRefusedCredentials("SignatureDoesNotMatch", ADMINISTRATOR.id(), PRODUCER.signingSecret());
+        assertRefusedCredentials("SignatureDoesNotMatch", PRODUCER.id(), ADMINISTRATOR.signingSecret());
+    }
+
+    @Test
     void refusesARequestThatIsUnsignedOldOrChanged() throws Exception {
         assertResponse(200, "QueueUrls", "{}", signListing(Duration.ofMinutes(-10)));
         assertResponse(400, "IncompleteSignature", "{}", List.of("X-Amz-Target", "AmazonSQS.ListQueues"));

@@ -1,5 +1,8 @@
 package io.fenceq.broker.sqs;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -34,6 +37,22 @@ final class SignatureV4 {
             ALGORITHM
                     + " Credential=(?<id>[^/]+)/(?<scope>\\d{8}/[^/]+/sqs/aws4_request), ?"
                     + "SignedHeaders=(?<headers>(?::authority;)?[a-z0-9;!#$%&'*+.^_`|~-]{1,1000}), ?Signature=(?<signature>[0-9a-f]{64})");
+
+    /** Only a valid signature adds an entry. The weight is in characters of the scope, whose region a client chooses. */
+    private static final Cache<Credential, HashFunction> VERIFIED_SIGNERS = CacheBuilder.newBuilder()
+            .maximumWeight(100_000)
+            .<Credential, HashFunction>weigher((credential, signer) -> credential.scope.length())
+            .build();
+
+    /** A scope has the date and the region, so a client uses one signing key for a day. */
+    private record Credential(String secret, String scope) {
+        HashFunction createSigner() {
+            HashFunction signer = Hashing.hmacSha256(("AWS4" + secret).getBytes(UTF_8));
+            for (String part : Splitter.on('/').split(scope))
+                signer = Hashing.hmacSha256(signer.hashString(part, UTF_8).asBytes());
+            return signer;
+        }
+    }
 
     private final Token token;
     private final String secret;
@@ -89,14 +108,16 @@ final class SignatureV4 {
                 date,
                 scope,
                 Hashing.sha256().hashString(canonicalRequest, UTF_8).toString());
-        byte[] key = ("AWS4" + secret).getBytes(UTF_8);
-        for (String part : Splitter.on('/').split(scope)) {
-            key = Hashing.hmacSha256(key).hashString(part, UTF_8).asBytes();
-        }
+        var credential = new Credential(secret, scope);
+        HashFunction cachedSigner = VERIFIED_SIGNERS.getIfPresent(credential);
+        HashFunction signer = cachedSigner == null ? credential.createSigner() : cachedSigner;
         // HashCode.equals takes constant time.
-        if (Hashing.hmacSha256(key).hashString(signedText, UTF_8).equals(signature)) return token;
-        throw new SqsException(
-                SqsError.SIGNATURE_DOES_NOT_MATCH, "the signature does not match; check the secret access key");
+        if (!signer.hashString(signedText, UTF_8).equals(signature)) {
+            throw new SqsException(
+                    SqsError.SIGNATURE_DOES_NOT_MATCH, "the signature does not match; check the secret access key");
+        }
+        if (cachedSigner == null) VERIFIED_SIGNERS.put(credential, signer);
+        return token;
     }
 
     /** Over HTTP/2, the AWS SDK for JavaScript signs {@code :authority} instead of {@code host}. */

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -52,7 +53,11 @@ public final class JsonReader {
     private static final Map<Descriptor, Map<String, JsonField>> FIELDS_BY_TYPE = new ConcurrentHashMap<>();
 
     /** {@code parent} is the flattened field that encloses {@code field}, if any. */
-    private record JsonField(String name, @Nullable FieldDescriptor parent, FieldDescriptor field) {}
+    private record JsonField(String name, @Nullable FieldDescriptor parent, FieldDescriptor field) {
+        boolean isBase64() {
+            return name.endsWith(JsonNames.BASE64_SUFFIX);
+        }
+    }
 
     private final Message.Builder message;
     private final String pathPrefix;
@@ -173,6 +178,10 @@ public final class JsonReader {
             default -> token == JsonToken.VALUE_STRING;
         };
         if (!hasExpectedType) throw createTypeError(target, describeType(field), describeToken(json));
+        if (field.getType() == FieldDescriptor.Type.BYTES && !target.isBase64()) {
+            return encodeUtf8(
+                    target, CharBuffer.wrap(json.getTextCharacters(), json.getTextOffset(), json.getTextLength()));
+        }
         if (token != JsonToken.START_OBJECT) return convertText(target, field, json.getText());
 
         Message.Builder child = getBuilder(target).newBuilderForField(field);
@@ -181,15 +190,11 @@ public final class JsonReader {
     }
 
     private Object convertText(JsonField target, FieldDescriptor field, String text) {
-        if (hasUnpairedSurrogate(text)) {
-            throw createInvalidArgument(getPath(target) + " contains an unpaired UTF-16 surrogate");
-        }
-        boolean isBase64 = target.name().endsWith(JsonNames.BASE64_SUFFIX);
         Object value;
         try {
             value = switch (field.getType()) {
-                case STRING -> text;
-                case BYTES -> isBase64 ? unsafeWrap(Base64.getDecoder().decode(text)) : ByteString.copyFromUtf8(text);
+                case STRING -> hasUnpairedSurrogate(text) ? null : text;
+                case BYTES -> target.isBase64() ? unsafeWrap(Base64.getDecoder().decode(text)) : encodeUtf8(target, CharBuffer.wrap(text));
                 case BOOL -> Map.of("true", true, "false", false).get(text);
                 case UINT32 -> text.startsWith("-") ? null : Integer.valueOf(text);
                 case INT64 -> Long.valueOf(text);
@@ -201,16 +206,31 @@ public final class JsonReader {
         } catch (IllegalArgumentException e) {
             value = null;
         }
-        if (value == null) throw createTypeError(target, isBase64 ? "Base64" : describeType(field), quoteText(text));
-        return value;
+        if (value != null) return value;
+        if (hasUnpairedSurrogate(text)) throw createSurrogateError(target);
+        throw createTypeError(target, target.isBase64() ? "Base64" : describeType(field), quoteText(text));
     }
 
-    /** The compiler removes this loop for a Latin-1 string, which nearly every large payload is. */
-    private static boolean hasUnpairedSurrogate(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (Character.isSurrogate(text.charAt(index))) return !UTF_8.newEncoder().canEncode(text);
+    /** For an array of ASCII characters, the encoder is vectorized. */
+    private ByteString encodeUtf8(JsonField target, CharBuffer text) {
+        try {
+            return unsafeWrap(UTF_8.newEncoder().encode(text));
+        } catch (CharacterCodingException e) {
+            throw createSurrogateError(target);
         }
-        return false;
+    }
+
+    private ApiException createSurrogateError(JsonField target) {
+        return createInvalidArgument(getPath(target) + " contains an unpaired UTF-16 surrogate");
+    }
+
+    private static boolean hasUnpairedSurrogate(String text) {
+        try {
+            var unused = Utf8.encodedLength(text);
+            return false;
+        } catch (IllegalArgumentException e) {
+            return true;
+        }
     }
 
     private static @Nullable EnumValueDescriptor findEnumValue(FieldDescriptor field, String name) {

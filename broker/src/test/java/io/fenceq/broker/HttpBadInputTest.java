@@ -67,6 +67,8 @@ class HttpBadInputTest {
                 arguments("POST", TASKS, "{'taskKey':81,'payload':''}", "taskKey must be a string, but is 81"),
                 arguments("POST", TASKS, "{'taskKey':'\\ud800','payload':''}", "surrogate"),
                 arguments("POST", TASKS, "{'taskKey':'a','payload':'\\udc00SECRET'}", "surrogate"),
+                arguments("POST", TASKS, "{'taskKey':'a','payload':'SECRET\\ud800'}", "surrogate"),
+                arguments("POST", TASKS, "{'taskKey':'a','payloadBase64':'\\udc00SECRET'}", "surrogate"),
                 arguments("POST", TASKS, "{'taskKey':'a','payload':{'card':'SECRET'}}", "payload"),
                 arguments("POST", TASKS, "{'taskKey':'a','payload':'','payloadBase64':''}", "only one of"),
                 arguments("POST", TASKS, "{'taskKey':'a','payloadBase64':'SECRET!'}", "payloadBase64"),

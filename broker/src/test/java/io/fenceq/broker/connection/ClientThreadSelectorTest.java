@@ -1,5 +1,22 @@
 package io.fenceq.broker.connection;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Collections;
+import java.time.Duration;
+import java.net.Socket;
+import java.net.InetAddress;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.channel.EventLoopGroup;
+import io.fenceq.transport.TransportSecurity;
+import io.fenceq.transport.EventLoops;
+import io.fenceq.broker.http.HttpResponses;
+import io.fenceq.broker.call.BufferBudgets;
+import com.google.common.net.HostAndPort;
+import com.google.common.io.Closer;
+import com.google.common.collect.Iterables;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static io.fenceq.broker.connection.ClientThreadSelector.CONNECTIONS_PER_THREAD;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
@@ -34,6 +51,40 @@ class ClientThreadSelectorTest {
 
         int count = CONNECTIONS_PER_THREAD;
         assertArrayEquals(new int[] {count, count, 1, 0}, openConnections(2 * count + 1, false));
+    }
+
+    @Test
+    void servesOnlyTheLaterHttp1ConnectionsOfAPortOnTheHttpThread() throws Exception {
+        EventLoopGroup eventLoops =
+                EventLoops.createEventLoopGroup("test", 2, 0, new ClientThreadSelector(1, 1)::selectThread);
+        var budgets = BufferBudgets.create(64 << 20, 2);
+        List<Integer> threadIndexes = new CopyOnWriteArrayList<>();
+        var port = new ClientPort(
+                HostAndPort.fromParts("127.0.0.1", 0),
+                eventLoops,
+                TransportSecurity.PLAINTEXT,
+                budgets.input(),
+                budgets.connections(),
+                exchange -> {
+                    threadIndexes.add(Iterables.indexOf(eventLoops, EventExecutor::inEventLoop));
+                    exchange.sendResponse(HttpResponses.createTextResponse(""));
+                });
+        try (var sockets = Closer.create()) {
+            for (String input : List.of("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "GET / HTTP/1.1\r\n\r\n")) {
+                for (int index = 0; index <= CONNECTIONS_PER_THREAD; index++) {
+                    Socket socket = sockets.register(new Socket(InetAddress.getLoopbackAddress(), port.getPort()));
+                    socket.setSoTimeout(60_000);
+                    socket.getOutputStream().write(input.getBytes(US_ASCII));
+                    assertNotEquals(-1, socket.getInputStream().read());
+                }
+            }
+        } finally {
+            port.close(Duration.ofSeconds(10));
+            EventLoops.stopEventLoop(eventLoops.next());
+        }
+
+        assertEquals(Collections.nCopies(CONNECTIONS_PER_THREAD, 0), threadIndexes.subList(0, CONNECTIONS_PER_THREAD));
+        assertEquals(1, threadIndexes.get(CONNECTIONS_PER_THREAD));
     }
 
     /** Returns the number of new connections by thread index. */

@@ -1,11 +1,38 @@
 package io.fenceq.core;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.ArrayList;
+import io.fenceq.protocol.v1.Response;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.environment.BrokerOptions;
 import org.junit.jupiter.api.Test;
 
 class PollSizeTest {
+    @Test
+    void fillsOnePollBeforeItServesThePollOfAnotherGateway() {
+        var broker = SingleBroker.createWithTwoGateways();
+        broker.createQueue("q", "");
+        String poll = "lease_tasks {queues: 'q' max_tasks: 10 wait_millis: 1000}";
+        List<List<Response>> polls = new ArrayList<>(List.of(broker.submit(poll)));
+        broker.runOnOtherGateway(() -> polls.add(broker.submit(poll)));
+        broker.advanceMillis(100);
+
+        broker.call(IntStream.range(0, 12)
+                .mapToObj(index -> "tasks {queue: 'q' task_key: '%d' payload: 'p'}".formatted(index))
+                .collect(Collectors.joining(" ", "enqueue_tasks {", "}")));
+
+        assertEquals(
+                List.of(2, 10),
+                polls.stream()
+                        .map(responses -> broker.await(responses).getLeaseTasks().getTasksCount())
+                        .sorted()
+                        .toList());
+    }
+
     @Test
     void countsNamesAndKeysTowardTheSizeLimit() {
         var broker = new SingleBroker(BrokerOptions.getDefaults());

@@ -69,6 +69,11 @@ final class PendingPull implements LeaseGrant {
         return !isImmediate && !pull.getAllowsPrefetch();
     }
 
+    /** A poll ends with its first tasks, so each poll that shares an announcement's tasks costs its worker a further call. */
+    private boolean isAnnouncedPoll() {
+        return !pull.getIsPrefetch() && !pull.getAllowsPrefetch();
+    }
+
     @Override
     public Pull getPull() {
         return pull;
@@ -107,7 +112,7 @@ final class PendingPull implements LeaseGrant {
 
     /** Lets the other pulls go first, if this one has taken a task since it last did so. */
     void endTurn() {
-        if (turnTaskCount > 0) subscriber.subscription.rotatePull(this);
+        if (turnTaskCount > 0 && !isAnnouncedPoll()) subscriber.subscription.rotatePull(this);
         turnTaskCount = 0;
     }
 

@@ -126,10 +126,10 @@ class SqsSignatureTest {
 
     @Test
     void refusesAnotherSecretAfterAValidSignatureOfTheSameScope() {
-        for (Token token : List.of(PRODUCER, ADMINISTRATOR)) {
-            try (SqsClient client = createClient(token.id(), token.signingSecret())) {
-                client.listQueues();
-            }
+        try (SqsClient administrator = createClient(ADMINISTRATOR.id(), ADMINISTRATOR.signingSecret());
+                SqsClient producer = createClient(PRODUCER.id(), PRODUCER.signingSecret())) {
+            administrator.listQueues();
+            SqsTestBase.assertError("AccessDenied", producer::listQueues);
         }
         assertRefusedCredentials("SignatureDoesNotMatch", ADMINISTRATOR.id(), PRODUCER.signingSecret());
         assertRefusedCredentials("SignatureDoesNotMatch", PRODUCER.id(), ADMINISTRATOR.signingSecret());

@@ -1,6 +1,5 @@
 package io.fenceq.broker;
 
-import io.fenceq.broker.connection.ClientThreadSelector;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceq.broker.access.AccessControl;
@@ -11,6 +10,7 @@ import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.config.BrokerConfig;
 import io.fenceq.broker.config.BrokerSecurity;
 import io.fenceq.broker.connection.ClientPort;
+import io.fenceq.broker.connection.ClientThreadSelector;
 import io.fenceq.broker.grpc.GrpcMetaServices;
 import io.fenceq.broker.grpc.StreamApi;
 import io.fenceq.broker.monitoring.Monitoring;

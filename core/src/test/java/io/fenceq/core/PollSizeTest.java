@@ -1,14 +1,14 @@
 package io.fenceq.core;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.ArrayList;
-import io.fenceq.protocol.v1.Response;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PollSizeTest {
@@ -28,7 +28,8 @@ class PollSizeTest {
         assertEquals(
                 List.of(2, 10),
                 polls.stream()
-                        .map(responses -> broker.await(responses).getLeaseTasks().getTasksCount())
+                        .map(responses ->
+                                broker.await(responses).getLeaseTasks().getTasksCount())
                         .sorted()
                         .toList());
     }

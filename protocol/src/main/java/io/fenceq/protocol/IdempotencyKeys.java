@@ -22,7 +22,8 @@ public final class IdempotencyKeys {
         input.putInt(queue.length).put(queue);
         input.putInt(orderingKey.length).put(orderingKey);
         input.putInt(taskKey.length).put(taskKey);
-        return HexFormat.of().formatHex(Hashing.sha256().hashBytes(input.array()).asBytes());
+        return HexFormat.of()
+                .formatHex(Hashing.sha256().hashBytes(input.array()).asBytes());
     }
 
     public static LeasedTask addKey(LeasedTask task) {

@@ -1,9 +1,8 @@
 package io.fenceq.transport;
 
-import java.util.function.ToIntFunction;
-import io.netty.channel.ChannelFuture;
 import com.google.common.collect.Iterables;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -21,6 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 
 /** Creates the event loops that connections run on: epoll on Linux, NIO elsewhere. */
 public final class EventLoops {

@@ -194,7 +194,10 @@ public final class JsonReader {
         try {
             value = switch (field.getType()) {
                 case STRING -> hasUnpairedSurrogate(text) ? null : text;
-                case BYTES -> target.isBase64() ? unsafeWrap(Base64.getDecoder().decode(text)) : encodeUtf8(target, CharBuffer.wrap(text));
+                case BYTES ->
+                    target.isBase64()
+                            ? unsafeWrap(Base64.getDecoder().decode(text))
+                            : encodeUtf8(target, CharBuffer.wrap(text));
                 case BOOL -> Map.of("true", true, "false", false).get(text);
                 case UINT32 -> text.startsWith("-") ? null : Integer.valueOf(text);
                 case INT64 -> Long.valueOf(text);

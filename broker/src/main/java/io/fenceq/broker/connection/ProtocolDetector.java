@@ -41,9 +41,8 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         if (input.readableBytes() < Integer.BYTES) return;
         boolean isHttp2 = input.getInt(input.readerIndex()) == HTTP2_PREFIX;
         if (isHttp2) ClientThreadSelector.stopCounting(context.channel());
-        List<ChannelHandler> handlers = isHttp2
-                ? List.of(Http2Handler.create(connection, service))
-                : createHttp1Handlers();
+        List<ChannelHandler> handlers =
+                isHttp2 ? List.of(Http2Handler.create(connection, service)) : createHttp1Handlers();
         for (ChannelHandler handler : Lists.reverse(handlers))
             context.pipeline().addAfter(context.name(), null, handler);
         context.pipeline().remove(this);

@@ -17,9 +17,7 @@ public final class OwnerLoop<R extends Role> {
     private CompletableFuture<Store> pendingStore = new CompletableFuture<>();
 
     public OwnerLoop(String threadName, Duration batchInterval, Consumer<Throwable> onFatalError) {
-        roleLoop = new RoleLoop<>(
-                EventLoops.createEventLoop(threadName, batchInterval.toNanos()),
-                onFatalError);
+        roleLoop = new RoleLoop<>(EventLoops.createEventLoop(threadName, batchInterval.toNanos()), onFatalError);
     }
 
     public CompletableFuture<Store> connectToStore(Function<EventLoop, CompletableFuture<Store>> storeConnector) {

@@ -1,6 +1,5 @@
 package io.fenceq.broker.sqs;
 
-import java.util.HexFormat;
 import static io.fenceq.broker.sqs.SqsException.createInvalidParameter;
 import static io.fenceq.broker.sqs.SqsException.quoteText;
 import static io.fenceq.broker.sqs.SqsException.requireParameter;
@@ -15,6 +14,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.fenceq.broker.sqs.SqsModel.AttributeValue;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -70,7 +70,9 @@ final class MessageContent {
 
     /** Returns {@code text} if XML 1.0 allows all its characters. That excludes what UTF-8 cannot encode. */
     private static String checkCharacters(String description, String text, SqsError error) {
-        for (int index = skipCommonCharacters(text, 0); index < text.length(); index = skipCommonCharacters(text, index + 1)) {
+        for (int index = skipCommonCharacters(text, 0);
+                index < text.length();
+                index = skipCommonCharacters(text, index + 1)) {
             int codePoint = text.codePointAt(index);
             if (Character.isSupplementaryCodePoint(codePoint)) {
                 index++;

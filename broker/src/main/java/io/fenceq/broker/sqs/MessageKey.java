@@ -1,11 +1,11 @@
 package io.fenceq.broker.sqs;
 
-import java.util.random.RandomGenerator;
-import io.fenceq.broker.runtime.BufferedSecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceq.broker.runtime.BufferedSecureRandom;
 import io.fenceq.protocol.v1.LeasedTask;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /**
  * The task key of a message: {@code sqs/MESSAGE_ID/DEDUPLICATION_ID}. The deduplication ID alone cannot be the key,

@@ -34,7 +34,8 @@ final class SendActions {
     private static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(5);
 
     /** A valid message. {@code byteCount} is its size as SQS counts it. */
-    private record PendingMessage(SendEntry entry, EnqueueTaskRequest task, String messageId, String bodyDigest, int byteCount) {
+    private record PendingMessage(
+            SendEntry entry, EnqueueTaskRequest task, String messageId, String bodyDigest, int byteCount) {
         SendResult createResult(QueueConfig config, EnqueueTaskResponse response) {
             // The SDKs compare the digests with their request, so a duplicate does not get those of the original.
             return new SendResult(

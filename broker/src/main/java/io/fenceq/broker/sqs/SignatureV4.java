@@ -1,15 +1,15 @@
 package io.fenceq.broker.sqs;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.fenceq.broker.auth.Token;
 import io.fenceq.broker.http.Exchange;

@@ -1,28 +1,28 @@
 package io.fenceq.broker.connection;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Collections;
-import java.time.Duration;
-import java.net.Socket;
-import java.net.InetAddress;
-import io.netty.util.concurrent.EventExecutor;
-import io.netty.channel.EventLoopGroup;
-import io.fenceq.transport.TransportSecurity;
-import io.fenceq.transport.EventLoops;
-import io.fenceq.broker.http.HttpResponses;
-import io.fenceq.broker.call.BufferBudgets;
-import com.google.common.net.HostAndPort;
-import com.google.common.io.Closer;
-import com.google.common.collect.Iterables;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static io.fenceq.broker.connection.ClientThreadSelector.CONNECTIONS_PER_THREAD;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import io.fenceq.broker.call.BufferBudgets;
+import io.fenceq.broker.http.HttpResponses;
+import io.fenceq.transport.EventLoops;
+import io.fenceq.transport.TransportSecurity;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.EventExecutor;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class ClientThreadSelectorTest {

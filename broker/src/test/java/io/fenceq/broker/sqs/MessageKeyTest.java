@@ -1,13 +1,13 @@
 package io.fenceq.broker.sqs;
 
-import java.util.UUID;
-import java.util.HashSet;
-import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.fenceq.protocol.v1.LeasedTask;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class MessageKeyTest {

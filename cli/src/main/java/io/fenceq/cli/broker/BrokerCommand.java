@@ -75,7 +75,10 @@ public final class BrokerCommand implements Callable<Integer> {
     @Nullable
     String advertisedHost;
 
-    @Option(names = "--client-threads", paramLabel = "N", description = "Threads for client connections. The default depends on the cores.")
+    @Option(
+            names = "--client-threads",
+            paramLabel = "N",
+            description = "Threads for client connections. The default depends on the cores.")
     @Nullable
     Integer clientThreadCount;
 
@@ -154,15 +157,15 @@ public final class BrokerCommand implements Callable<Integer> {
                 peerListenAddress,
                 advertisedHost,
                 requireNonNullElse(clientThreadCount, BrokerConfig.computeClientThreadCount(coreCount)),
-                requireNonNullElse(httpThreadCount, clientThreadCount == null ? BrokerConfig.computeHttpThreadCount(coreCount) : 0),
+                requireNonNullElse(
+                        httpThreadCount,
+                        clientThreadCount == null ? BrokerConfig.computeHttpThreadCount(coreCount) : 0),
                 BrokerConfig.getDefaultBufferBudgetBytes(),
                 Duration.ofMillis(batchMillis),
                 parseLocation(),
                 requireNonNullElse(
                         ownerThreadCount,
-                        location.database() == null
-                                ? BrokerConfig.computeOwnerThreadCount(coreCount)
-                                : 1),
+                        location.database() == null ? BrokerConfig.computeOwnerThreadCount(coreCount) : 1),
                 node.isKeptWhenSlow);
         node.logging.configureLogging(name);
         BrokerSecurity security = loadSecurity();

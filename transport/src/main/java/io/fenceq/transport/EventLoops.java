@@ -1,5 +1,7 @@
 package io.fenceq.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -50,7 +52,8 @@ public final class EventLoops {
 
             @Override
             public ChannelFuture register(Channel channel) {
-                return ((EventLoop) Iterables.get(this, threadSelector.applyAsInt(channel))).register(channel);
+                var eventLoop = (EventLoop) Iterables.get(this, threadSelector.applyAsInt(channel));
+                return requireNonNull(eventLoop).register(channel);
             }
         };
     }

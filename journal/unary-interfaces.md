@@ -41,6 +41,9 @@ half of their cores are idle. The kernel takes two fifths of that time, for two 
 The HTTP threads' shares of the gateways' limits are additional, so the sum of those limits can be 5/3 of what it was. Unary gRPC has few connections, and still needs
 `--client-threads` for high rates. **The gain in throughput is not measured.**
 
+Two brokers and three replicas ran HTTP (even, Zipf, a hot key, 600 workers with one slot, and 256 KiB), gRPC and SQS at up to 3,000 tasks/s, without a violation.
+Each broker's client thread used 12 s of CPU, and its two HTTP threads 9 to 10 s each.
+
 ## A poll shared its tasks
 
 An owner gave each pull four tasks in turn. When several gateways answered one announcement, each poll ended with four tasks, and its consumer paid a receive and a
@@ -72,4 +75,4 @@ change beyond the noise: 30 and 34 against 32 and 34 µs for SQS, and 54 and 69 
 - Writing JSON takes 3.4 µs per SQS message and 5.6 µs per HTTP task, through reflection. Parsing a signature's headers takes 27 µs per call. The two MD5 digests take a fifth of a large SQS message's time.
 - An SQS send reads three rows per message that no filter covers: two deduplication windows, and the record of a discarded task key.
 - A polled task takes three commits. A task of 256 KiB is allocated about eight times at the gateway, and as often at its owner, also on a stream.
-- Skewed loads were not measured again.
+- The cost of skewed loads is unknown: at 3,000 tasks/s, the fixed costs hid it.

@@ -2,14 +2,17 @@ package io.fenceq.system;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.Resources;
 import io.fenceq.cli.cluster.ExistingCluster;
 import io.fenceq.cli.cluster.LocalCluster;
 import io.fenceq.cli.cluster.files.ClusterFile;
 import io.fenceq.client.FenceqClient;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,6 +65,9 @@ class ClusterScaleTest {
         JsonNode sets = new ObjectMapper()
                 .readTree(URI.create("http://" + address + "/v1/cluster").toURL())
                 .get("replicaSets");
+        String metrics =
+                Resources.toString(URI.create("http://" + address + "/metrics").toURL(), StandardCharsets.UTF_8);
+        assertTrue(metrics.contains("fenceq_replica_set_shards{replica_set=\"0\"} " + shardCounts.get(0)), metrics);
         assertEquals(shardCounts.size(), sets.size());
         for (int index = 0; index < sets.size(); index++) {
             assertEquals(index, sets.get(index).get("index").intValue());

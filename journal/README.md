@@ -34,6 +34,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Rate limits](rate-limits.md) | One limit over many partitions and queues |
 | [Overload](overload.md) | The earlier designs of admission control |
 | [Admission control](admission-control.md) | Fair queueing by cost, and three designs of its window |
+| [Late leases](late-leases.md) | Why a saturated owner completed fewer tasks than below its limit |
 | [Memory limits](memory-limits.md) | Valid requests that exhausted the heap |
 | [Backlogs](backlogs.md) | Filling and draining queues larger than memory |
 

@@ -14,6 +14,7 @@ import io.fenceq.store.Mutations;
 import io.fenceq.store.WriteOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -93,6 +94,23 @@ class CombinedTaskTest {
         assertEquals(
                 charge.getTaskId() - 1, queue.getGetQueue().getPartitions(0).getAckWatermark());
         assertEquals(List.of(RowKeys.TASK, RowKeys.COMBINED_TASK), listStoredTables());
+    }
+
+    /** A page has two rows, and one task is combined already. */
+    @Test
+    void combinesUpToEightPagesAndSplitsThemAfterTakeover() throws TextFormat.ParseException {
+        broker.openStream(new ArrayList<>())
+                .onFrame(TextFormat.parse("subscription {queues: 'q' session_id: 8} credits: 100", ClientFrame.class));
+        for (int index = 0; index < 19; index++) {
+            broker.advanceMillis(10);
+            broker.enqueueTasks("q", "account-" + index, "payout-" + index);
+        }
+        assertEquals(16, Collections.frequency(listStoredTables(), RowKeys.COMBINED_TASK));
+
+        broker.restart();
+
+        assertEquals(TaskState.LEASED, broker.getTask("q", "charge").getState());
+        assertEquals(20, Collections.frequency(listStoredTables(), LEASED_INDEX));
     }
 
     @Test

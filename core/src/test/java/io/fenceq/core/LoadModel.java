@@ -243,7 +243,7 @@ final class LoadModel implements Clock {
         }
     }
 
-    /** A producer, and a worker that completes each task at once. */
+    /** A producer, and a worker that completes each task. */
     final class Load implements Link<ServerFrame> {
         int tasksPerSecond;
 
@@ -261,6 +261,12 @@ final class LoadModel implements Clock {
 
         /** Whether the worker fails every attempt, with a retry delay of 50 ms. */
         boolean isFailing;
+
+        /** If positive, each task has one of this many ordering keys, at random. */
+        int orderingKeyCount;
+
+        /** The time between a hand-out and the worker's outcome. */
+        int workMillis;
 
         ByteString payload = ByteString.copyFrom(new byte[256]);
         /** Unlike the following counts, it is not reset for each period. */
@@ -323,7 +329,7 @@ final class LoadModel implements Clock {
                     assertFalse(response.hasProblem(), response::toString);
                 }
             }
-            schedule(0, () -> stream.onFrame(reply.build()));
+            schedule(workMillis * MILLISECOND, () -> stream.onFrame(reply.build()));
         }
 
         @Override
@@ -346,6 +352,12 @@ final class LoadModel implements Clock {
                         .setQueue(name + random.nextInt(queueCount))
                         .setTaskKey("task-" + nextId++)
                         .setPayload(payload);
+                if (orderingKeyCount > 0) {
+                    int keyIndex = random.nextInt(orderingKeyCount);
+                    request.getEnqueueTaskBuilder()
+                            .setQueue(name + keyIndex % queueCount)
+                            .setOrderingKey("key-" + keyIndex);
+                }
                 if (timeoutMillis > 0) {
                     startNanosByTaskKey.put(request.getEnqueueTask().getTaskKey(), nowNanos);
                     enqueueUntilAccepted(request.build());

@@ -159,7 +159,7 @@ final class BulkWindow {
 
     private double computeTargetNanos(boolean hasRegularWork, TotalWindow total) {
         double minNanos = Doubles.max(BASE_FACTOR * baseNanos, baseNanos + jitterNanos, MIN_TARGET_NANOS);
-        double maxNanos = Math.max(minNanos, 2 * total.getBaseLatencyNanos() + BATCHING_NANOS);
+        double maxNanos = Math.max(minNanos, total.lowerTarget(2 * total.getBaseLatencyNanos() + BATCHING_NANOS));
         double majority = Math.max(1, bulkEnqueueCount / (BULK_MAJORITY * Math.max(1, regularCount)));
         double targetNanos = majority * majority * minNanos;
         isYielding = hasRegularWork && !isCatchingUp && targetNanos <= maxNanos;

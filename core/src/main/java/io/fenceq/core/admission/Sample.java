@@ -6,7 +6,12 @@ final class Sample {
     long finishedCost;
     int regularCount;
     int bulkCount;
+
+    // The work that has started.
     int bulkEnqueueCount;
+    long enqueuedTaskCount;
+    long leaseCount;
+    double lateLeaseCount;
 
     // Sums of latencies.
     long regularNanos;

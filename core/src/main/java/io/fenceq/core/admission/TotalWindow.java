@@ -13,7 +13,16 @@ final class TotalWindow {
     private static final double BASE_FACTOR = 3;
     private static final long QUEUEING_NANOS = 30 * MILLISECOND;
 
+    // The target if all leases are late. A lower one would limit the enqueues to an idle store with jitter.
+    private static final double LATE_BASE_FACTOR = 2;
+    private static final long LATE_QUEUEING_NANOS = 4 * MILLISECOND;
+
+    private static final double HIGH_LATE_SHARE = 0.25;
+
     private static final int MAX_SIZE_PER_MIN_SIZE = 16;
+
+    /** Late leases lower the smallest size by up to this factor. */
+    private static final double MAX_MIN_SIZE_DIVISOR = 16;
 
     /** Both round trips of an enqueue can wait for a stall, and the window must still grow at that latency. */
     private static final double STALL_FACTOR = 4;
@@ -23,6 +32,7 @@ final class TotalWindow {
     private static final double UNCERTAIN_STALL_DECAY = 0.1;
     private static final double MAX_CONFIRMING_STALL_WEIGHT = 0.5;
 
+    private final LateLeases lateLeases = new LateLeases();
     private final double minSize;
     private final double maxSize;
     private double baseNanos;
@@ -46,7 +56,25 @@ final class TotalWindow {
     }
 
     long getTargetNanos() {
-        return (long) (BASE_FACTOR * baseNanos + getStallDelayNanos()) + QUEUEING_NANOS;
+        return (long) (lowerTarget(BASE_FACTOR * baseNanos + QUEUEING_NANOS) + getStallDelayNanos());
+    }
+
+    /** Returns {@code targetNanos} with less queueing, in proportion to the share of {@link LateLeases}. */
+    double lowerTarget(double targetNanos) {
+        return targetNanos - lateLeases.getShare() * Math.max(0, targetNanos - getLateTargetNanos());
+    }
+
+    boolean hasManyLateLeases() {
+        return lateLeases.getShare() >= HIGH_LATE_SHARE;
+    }
+
+    private double getLateTargetNanos() {
+        return LATE_BASE_FACTOR * baseNanos + LATE_QUEUEING_NANOS;
+    }
+
+    /** Call it for every sample. */
+    void measureLateLeases(Sample sample, long nowNanos, boolean hasWaitingWork) {
+        lateLeases.addSample(sample, nowNanos, hasWaitingWork || sample.getMeanNanos() > getLateTargetNanos());
     }
 
     /** Returns the latency that recurring stalls add to the base, which is mostly measured between them. */
@@ -100,12 +128,16 @@ final class TotalWindow {
         // A stall is one sample, so it lowers the throughput by about half.
         double weight = elapsedNanos / (elapsedNanos + Math.max(QUEUEING_NANOS, sample.getMeanNanos()));
         costPerNano += weight * (sample.finishedCost / elapsedNanos - costPerNano);
+        double currentMinSize = Math.max(1, minSize * Math.max(1 - lateLeases.getShare(), 1 / MAX_MIN_SIZE_DIVISOR));
         // Between probes, the base follows lower latencies, and any latency while so little is in progress.
         // A hand-out alone takes one round trip less than an enqueue.
         boolean isComparable = sample.regularCount > 0 || !hasRegularWork;
-        if ((isComparable && sample.getMeanNanos() < baseNanos)
-                || (sample.peakCost < minSize / 4 && sample.peakBulkCost == 0))
+        // Late leases and their completions load the store without being in the window.
+        boolean isNearlyIdle = sample.peakCost < currentMinSize / 4
+                && sample.peakBulkCost == 0
+                && 2 * sample.lateLeaseCount <= sample.leaseCount;
+        if ((isComparable && sample.getMeanNanos() < baseNanos) || isNearlyIdle)
             baseNanos += weight * (sample.getMeanNanos() - baseNanos);
-        size = constrainToRange(costPerNano * getTargetNanos(), minSize, maxSize);
+        size = constrainToRange(costPerNano * getTargetNanos(), currentMinSize, maxSize);
     }
 }

@@ -13,6 +13,7 @@ import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
@@ -159,8 +160,13 @@ public final class WorkScheduler {
         return false;
     }
 
-    public boolean withholdsPrepaidHandOuts() {
-        return windows.withholdsPrepaidHandOuts();
+    public boolean withholdsBacklogs() {
+        return windows.withholdsBacklogs();
+    }
+
+    /** Call it for every lease, with the duration of a recent attempt of its partition. See {@link LateLeases}. */
+    public void recordLease(@Nullable TaskState lateState, long attemptNanos) {
+        windows.recordLease(lateState, attemptNanos);
     }
 
     public void startHandOut(int bodyBytes) {
@@ -247,7 +253,7 @@ public final class WorkScheduler {
 
     private void startEnqueue(Enqueue enqueue, boolean isBulk) {
         windows.startWork(enqueue.cost, isBulk);
-        if (isBulk) windows.recordBulkEnqueue();
+        windows.recordEnqueue(enqueue.call.tasks.size(), isBulk);
         if (lastStart == null || lastStart.isBulk != isBulk || lastStart.startNanos != context.getNanos())
             lastStart = new EnqueueStart(windows, isBulk, context.getNanos());
         enqueue.call.admissionCost = enqueue.cost;

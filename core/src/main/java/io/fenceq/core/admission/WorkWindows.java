@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.protocol.v1.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the work in progress, measures it, and compares it with the {@link TotalWindow} and the {@link BulkWindow}. */
 final class WorkWindows {
@@ -33,6 +35,10 @@ final class WorkWindows {
     private long lastLatencyNanos;
     private long minStoreNanos;
     private boolean hasRegularWork;
+
+    /** As of the probe's start. Withholding makes leases late, which queues that are catching up may never make up for. */
+    private boolean mayWithholdBacklogs;
+
     private Sample sample = new Sample(0);
 
     WorkWindows(Context context) {
@@ -59,8 +65,9 @@ final class WorkWindows {
         return bulk.getNextStartNanos();
     }
 
-    boolean withholdsPrepaidHandOuts() {
-        return probe.isWithholdingAll() || (probe.isRunning() && !hasRegularWork);
+    /** Late leases alone can saturate the store, which a probe would take for its base latency. */
+    boolean withholdsBacklogs() {
+        return mayWithholdBacklogs && (probe.isWithholdingAll() || (probe.isRunning() && !hasRegularWork));
     }
 
     boolean isBulkYielding() {
@@ -110,8 +117,15 @@ final class WorkWindows {
         minStoreNanos = nanos;
     }
 
-    void recordBulkEnqueue() {
-        sample.bulkEnqueueCount++;
+    void recordEnqueue(int taskCount, boolean isBulk) {
+        sample.enqueuedTaskCount += taskCount;
+        if (isBulk) sample.bulkEnqueueCount++;
+    }
+
+    void recordLease(@Nullable TaskState lateState, long attemptNanos) {
+        sample.leaseCount++;
+        if (lateState != null)
+            sample.lateLeaseCount += LateLeases.computeWeight(lateState, attemptNanos, lastLatencyNanos);
     }
 
     /** Call it before waiting work is started. */
@@ -122,6 +136,7 @@ final class WorkWindows {
         if (sample.regularCount > 0) lastRegularNanos = nowNanos;
         hasRegularWork = runningCost > runningBulkCost || nowNanos - lastRegularNanos < REGULAR_WORK_NANOS;
         boolean isFull = sample.peakCost >= MAX_BULK_SHARE * total.getSize();
+        total.measureLateLeases(sample, nowNanos, hasWaitingWork);
         total.measureStall(sample, nowNanos, hasWaitingWork);
         if (minStoreNanos > Math.max(SLOW_STORE_NANOS, total.getTargetNanos())) {
             // If queueing is the cause after all, the latency rises with the window, and a probe corrects the base.
@@ -146,6 +161,7 @@ final class WorkWindows {
             boolean isBulkLimiting =
                     hasWaitingWork && !isFull && !bulk.isCatchingUp && sample.peakBulkCost >= bulk.getSize() / 2;
             boolean isTotalLimiting = isFull && hasWaitingWork && total.isNearTarget(sample.getMeanNanos());
+            mayWithholdBacklogs = total.hasManyLateLeases() || !bulk.isCatchingUp;
             probe.startIfDue(isTotalLimiting, isBulkLimiting, sample.getMeanNanos(), total.getTargetNanos());
         }
         sample = new Sample(nowNanos);

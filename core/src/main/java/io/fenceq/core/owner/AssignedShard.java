@@ -18,6 +18,7 @@ import io.fenceq.core.shard.ShardListener;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.request.RequestOperations;
 import io.fenceq.core.shard.takeover.ShardLoader;
+import io.fenceq.protocol.v1.TaskState;
 import java.util.ArrayDeque;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +184,11 @@ final class AssignedShard implements ShardListener, EnqueueTarget, ShardCall.Lis
     @Override
     public void onTasksReady(QueuePartition partition) {
         owner.dispatcher.markReady(partition);
+    }
+
+    @Override
+    public void onTaskLeased(QueuePartition partition, @Nullable TaskState lateState) {
+        owner.admissionControl.getScheduler(id).recordLease(lateState, partition.lastAttemptNanos);
     }
 
     @Override

@@ -315,11 +315,12 @@ final class Dispatcher {
 
     /** Returns false if the partition must wait. It is then marked as ready later. */
     private boolean leaseTask(QueuePartition partition, PendingPull pull) {
-        if (partition.countTasks(TaskState.READY) <= MIN_BACKLOG && partition.getRecentFailureCount() == 0) {
-            return partition.readyTasks.leaseTask(pull);
-        }
         WorkScheduler scheduler = admissionControl.getScheduler(partition.getShardId());
-        if (!partition.prepaidHandOuts.isEmpty() && !scheduler.withholdsPrepaidHandOuts())
+        long readyCount = partition.countTasks(TaskState.READY);
+        boolean isWithheld =
+                readyCount + partition.countTasks(TaskState.WAITING) > MIN_BACKLOG && scheduler.withholdsBacklogs();
+        boolean needsPayment = readyCount > MIN_BACKLOG || partition.getRecentFailureCount() > 0;
+        if (!isWithheld && (!needsPayment || !partition.prepaidHandOuts.isEmpty()))
             return partition.readyTasks.leaseTask(pull);
 
         Runnable dispatchAction = () -> {

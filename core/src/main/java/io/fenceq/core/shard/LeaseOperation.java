@@ -109,7 +109,16 @@ final class LeaseOperation extends Operation implements PendingLease {
         });
     }
 
+    private @Nullable TaskState findLateState(TaskRow task) {
+        // The drain of an old backlog is not prepaid, and says nothing about the current enqueues.
+        if (partition.prepaidHandOuts.isEmpty()) return null;
+        TaskState state = task.findStoredBacklogState();
+        // A prefetched credit is a spare one, so the task has not waited for a slot.
+        return state == TaskState.READY && grant.getPull().getIsPrefetch() ? null : state;
+    }
+
     private void startAttempt(TaskRow task) {
+        shard.listener.onTaskLeased(partition, findLateState(task));
         task.gatewayId = grant.getGatewayId();
         shard.lifecycle.startAttempt(task, grant.getPull());
         shard.combinedTasks.combineIfEligible(task);

@@ -4,6 +4,8 @@ import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.SessionNotice;
 import io.fenceq.core.shard.partition.PartitionListener;
 import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.protocol.v1.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard tells its broker. */
 public interface ShardListener extends PartitionListener {
@@ -12,6 +14,9 @@ public interface ShardListener extends PartitionListener {
 
     /** Another owner has taken the shard, which is now closed. */
     void onFenced(Shard shard);
+
+    /** A lease has joined the open batch. {@code lateState} is that in which a recent enqueue has stored its task, if any. */
+    void onTaskLeased(QueuePartition partition, @Nullable TaskState lateState);
 
     /** A committed lease whose hand-out may have been lost. */
     void onLeaseNotice(QueuePartition partition, SessionNotice notice);

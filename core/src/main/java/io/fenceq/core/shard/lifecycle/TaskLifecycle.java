@@ -125,6 +125,7 @@ public final class TaskLifecycle implements DeadlineHandler {
                 : getSettings(task).getLeaseMillis();
         dataLoss.skipLostAttempts(task.record);
         task.record.attempt++;
+        task.attemptStartNanos = storage.context.getNanos();
         task.record.sharedDelayStartMillis = 0;
         task.record.outcome = Outcome.OPEN;
         task.record.leaseSecret = storage.context.random.nextLong();
@@ -193,6 +194,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     public void completeAttempt(Operation operation, TaskRow task) {
         if (!requireKeyRelease(operation, task)) return;
         task.record.outcome = Outcome.COMPLETED;
+        partitions.getPartition(task).lastAttemptNanos = storage.context.getNanos() - task.attemptStartNanos;
         task.record.history.addCompletion(storage.context.getWallMillis(), task.record.attempt);
         finishTask(task, TaskState.COMPLETED);
         storage.tenure.recordCompletion();

@@ -39,6 +39,9 @@ public final class QueuePartition extends Row {
     /** Why the partition returned from an eviction. Null if it was never evicted, or has handed out a task since. */
     public @Nullable ReloadCause reloadCause;
 
+    /** The time from the lease of the last completed attempt to its completion. */
+    public long lastAttemptNanos = Long.MAX_VALUE;
+
     final Partitions partitions;
 
     private boolean hasDiscardedTaskKeys;

@@ -55,6 +55,9 @@ public final class TaskRow extends DigestRow {
     /** The gateway through which this tenure handed out the latest attempt. */
     public long gatewayId;
 
+    /** The broker time at which this tenure started the latest attempt, or 0. */
+    public long attemptStartNanos;
+
     /** The commit that releases the latest attempt's hand-out, or 0. */
     public long handOutSequence;
 
@@ -181,6 +184,12 @@ public final class TaskRow extends DigestRow {
     /** Returns whether the task is delayed after an attempt of its current step. */
     public boolean awaitsRetry() {
         return getState() == TaskState.DELAYED && record.attempt > record.skippedAttemptCount;
+    }
+
+    /** Returns WAITING or READY if the store has the task in that state before its first attempt, and otherwise null. */
+    public @Nullable TaskState findStoredBacklogState() {
+        if (storedStateKey == null || storedTimerKey != null || record.attempt > 0) return null;
+        return storedSuccessorKey == null ? TaskState.READY : TaskState.WAITING;
     }
 
     public boolean isScheduled() {

@@ -1,0 +1,77 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.LoadModel.Load;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How a saturated owner divides the modelled store between enqueues and completions. All rates are in virtual time. */
+@Execution(ExecutionMode.CONCURRENT)
+class SaturationTest {
+    private static final int ROWS_PER_SECOND = 10_000;
+
+    private final LoadModel model = new LoadModel(ROWS_PER_SECOND / 2, Long.getLong("fenceq.seed", 1));
+
+    /** {@code capacity} is about the highest rate that the keys sustain, which the test first verifies. */
+    @ParameterizedTest
+    @CsvSource({"50, 3400, 2", "50, 3400, 3", "100, 3700, 2", "100, 3700, 3", "1000000, 4800, 3"})
+    void completesNineTenthsOfItsCapacityAndRecoversWithinFiveSeconds(int keyCount, int capacity, int loadFactor) {
+        model.setRoundTripMillis(2, 2);
+        Load load = model.addLoad("load", 4).startWorker();
+        load.orderingKeyCount = keyCount;
+        load.tasksPerSecond = capacity;
+        model.runSeconds(2);
+        assertEquals(0, load.refusedCount);
+        assertRateAtLeast(0.95 * capacity, load.handOutCount, 2);
+
+        load.tasksPerSecond = loadFactor * capacity;
+        model.runSeconds(8);
+        assertRateAtLeast(0.9 * capacity, load.handOutCount, 8);
+
+        load.tasksPerSecond = capacity / 2;
+        model.runSeconds(4);
+        model.runSeconds(1);
+        assertEquals(0, load.refusedCount);
+        assertTrue(load.getDispatchP99Millis() < 25, "p99Millis=" + load.getDispatchP99Millis());
+    }
+
+    /** With this much jitter, only a high latency keeps the store busy. An enqueue writes one row, and a hand-out two. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "100, 500", "1000, 500"})
+    void fillsABacklogAtFullSpeedWithoutWorkersOrWithSlowOnes(int slotCount, int workMillis) {
+        model.setRoundTripMillis(3, 25);
+        Load load = model.addLoad("load", 4);
+        if (slotCount > 0) load.startWorker(slotCount);
+        load.workMillis = workMillis;
+        load.tasksPerSecond = 3 * ROWS_PER_SECOND / 2;
+        model.runSeconds(4);
+        model.runSeconds(4);
+
+        int acceptedCount = 4 * load.tasksPerSecond - load.refusedCount;
+        assertRateAtLeast(0.85 * ROWS_PER_SECOND, acceptedCount + 2 * load.handOutCount, 4);
+    }
+
+    /** The owner is not saturated, although nearly all leases are late and the backlog grows. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, 2", "4, 2, 2", "10, 3, 25", "40, 40, 40"})
+    void refusesNothingBelowCapacityWhenFewKeysLimitTheWorkers(int keyCount, int minMillis, int maxMillis) {
+        model.setRoundTripMillis(minMillis, maxMillis);
+        Load load = model.addLoad("load", 4).startWorker();
+        load.orderingKeyCount = keyCount;
+        load.tasksPerSecond = 4_000;
+        model.runSeconds(4);
+        model.stallStoreMillis(500);
+        model.runSeconds(8);
+
+        assertEquals(0, load.refusedCount);
+    }
+
+    private static void assertRateAtLeast(double minRate, int count, int seconds) {
+        assertTrue(
+                count >= minRate * seconds, "expected a rate of at least " + minRate + ", but was " + count / seconds);
+    }
+}

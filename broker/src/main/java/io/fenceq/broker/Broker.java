@@ -17,6 +17,8 @@ import io.fenceq.core.OwnerRole;
 import io.fenceq.core.environment.BrokerOptions;
 import io.fenceq.core.gateway.Gateway;
 import io.fenceq.core.membership.BrokerLocation;
+import io.fenceq.core.proto.FormatRecord;
+import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
@@ -60,6 +62,7 @@ public final class Broker implements AutoCloseable {
     private final Member self;
     private final BrokerLocation location;
     private final int httpThreadCount;
+    private final CompletableFuture<FormatRecord> storeFormat = new CompletableFuture<>();
 
     // Core thread only.
     private long clusterId = Handshake.UNKNOWN_CLUSTER_ID;
@@ -136,7 +139,9 @@ public final class Broker implements AutoCloseable {
                 self.peerAddress());
         var unconnectedCount = new AtomicInteger(ownerLoops.size());
         for (OwnerLoop<?> loop : ownerLoops) {
-            var unused = loop.connectToStore(storeConnector).whenComplete((store, failure) -> {
+            CompletableFuture<Store> connection = loop.connectToStore(
+                    eventLoop -> new RestoreCheck(eventLoop, storeFormat).checkStore(storeConnector.apply(eventLoop)));
+            var unused = connection.whenComplete((store, failure) -> {
                 if (failure == null && unconnectedCount.decrementAndGet() == 0)
                     coreLoop.execute(() -> startCore(store.getLayout()));
                 if (failure != null && !(failure instanceof CancellationException)) onFatalError.accept(failure);
@@ -154,6 +159,7 @@ public final class Broker implements AutoCloseable {
     public void close() {
         LOG.info("Broker {} is stopping", self.name());
         ownerLoops.forEach(OwnerLoop::cancelConnecting);
+        storeFormat.cancel(false);
         // After this task, every gateway's start is queued or will never be.
         coreLoop.getEventLoop().submit(() -> isClosing = true).awaitUninterruptibly();
         boolean isDrained = Stream.concat(
@@ -207,6 +213,10 @@ public final class Broker implements AutoCloseable {
                         clientServer.getOutputBudget()))
                 .toList();
         List<Gateway> gateways = core.createGateways(threads, httpThreadCount, AuditLog::recordOperatorAction);
+        var unused = storeFormat.thenAccept(format -> {
+            long announcedId = RestoredRows.getOriginalClusterId(format, layout.clusterId());
+            gateways.forEach(gateway -> gateway.setAnnouncedClusterId(announcedId));
+        });
         var pendingCount = new AtomicInteger(gateways.size());
         Streams.forEachPair(
                 gatewayLoops.stream(),

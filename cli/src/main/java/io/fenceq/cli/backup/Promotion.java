@@ -2,6 +2,7 @@ package io.fenceq.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.proto.FormatRecord;
 import io.fenceq.core.proto.StandbyRecord;
 import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.DataLossMarker;
@@ -111,10 +112,17 @@ final class Promotion {
     }
 
     private WriteOperation createFinalCommit(int shard, long epoch, LeaseRecord source, Mutations.Builder rows) {
+        FormatRecord format = standby.findSourceFormat(shard).orElse(RestoredRows.NEW_FORMAT);
+        StandbyRecord.Builder progress = standby.getProgress();
+        // To an SDK, another cluster ID means that tasks are lost.
+        long originalClusterId = progress.getIsPromotionLossless()
+                ? RestoredRows.getOriginalClusterId(format, progress.getSourceClusterId())
+                : 0;
         RestoredRows.putFormat(
                 rows,
-                standby.findSourceFormat(shard).orElse(RestoredRows.NEW_FORMAT).toBuilder()
+                format.toBuilder()
                         .clearIsSealed()
+                        .setOriginalClusterId(originalClusterId)
                         .build());
         return tenures.createCommit(shard, epoch, source.shardTimeMillis(), rows.build());
     }

@@ -7,6 +7,7 @@ import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Mutations;
 import io.fenceq.store.ReadOperation;
 import io.fenceq.store.ReadResult;
+import io.fenceq.store.Seals;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
 import java.io.IOException;
@@ -130,6 +131,9 @@ final class ShardTenures {
     List<WriteResult> applyOperations(List<WriteOperation> operations) throws IOException, InterruptedException {
         List<WriteResult> results = writer.writeOperations(operations);
         for (WriteResult result : results) {
+            if (result instanceof WriteResult.Fenced fenced && Seals.isSealed(fenced.lease()))
+                throw new IOException(
+                        "a shard has moved to another replica set; finish `store replica-sets`, and repeat this command");
             if (!(result instanceof WriteResult.Acquired || result instanceof WriteResult.Committed))
                 throw createConflictError(result);
         }

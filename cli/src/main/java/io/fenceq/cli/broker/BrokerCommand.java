@@ -174,8 +174,7 @@ public final class BrokerCommand implements Callable<Integer> {
             return Broker.start(
                     config,
                     security,
-                    eventLoop -> RestoreCheck.checkStore(
-                            location.connect(eventLoop, security.transport(), name, stateDirectory), eventLoop),
+                    eventLoop -> location.connect(eventLoop, security.transport(), name, stateDirectory),
                     onFatalError);
         });
     }

@@ -3,6 +3,7 @@ package io.fenceq.cli.backup;
 import static io.fenceq.cli.backup.ContinuousBackupTest.assertFails;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
@@ -12,6 +13,7 @@ import io.fenceq.core.shard.takeover.RestoredRows;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.LeaseRules;
 import io.fenceq.store.Mutations;
+import io.fenceq.store.Seals;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
@@ -112,9 +114,11 @@ final class StandbyTest {
         assertTargetEquals(now);
         assertEquals(countMutationsFrom(baseNumber), targetMutationCount);
         crashPercentage = 0;
+        var expectedFormat = RestoredRows.NEW_FORMAT.toBuilder()
+                .setOriginalClusterId(isSwitchover ? source.getLayout().clusterId() : 0)
+                .build();
         assertEquals(
-                Collections.nCopies(SHARD_COUNT, Optional.of(RestoredRows.NEW_FORMAT)),
-                new ShardTenures(writer).readFormats());
+                Collections.nCopies(SHARD_COUNT, Optional.of(expectedFormat)), new ShardTenures(writer).readFormats());
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             LeaseRecord lease = targetShards.get(shard).getLease();
             assertTrue(lease.epoch() >= source.getShard(shard).getLease().epoch());
@@ -139,6 +143,31 @@ final class StandbyTest {
         assertFalse(promoteStandby(null, true).isLossless());
         writeCuts(1);
         assertFails("has used the store", standby::applyNextCut);
+    }
+
+    @Test
+    void reportsTheMoveOfAShardOfTheStandby() throws Exception {
+        writeCuts(1);
+        StandbyFollower standby = startStandby();
+        assertTrue(standby.applyNextCut());
+        writer.writeOperations(
+                List.of(Seals.createDrop(0, targetShards.get(0).getLease().epoch())));
+        writeCuts(1);
+
+        assertFails("has moved to another replica set", standby::applyNextCut);
+    }
+
+    @Test
+    void namesAStandbyAsTheCauseOfAnUnusableBackup() throws Exception {
+        writeCuts(1);
+        startStandby();
+        byte[] format =
+                new ShardTenures(writer).readFormats().get(0).orElseThrow().toByteArray();
+
+        var failure = assertThrows(
+                IllegalArgumentException.class,
+                () -> RestoredRows.convertValue(RestoredRows.createMarkerKey(), format));
+        assertTrue(failure.getMessage().contains("is a standby"), failure::getMessage);
     }
 
     @Test

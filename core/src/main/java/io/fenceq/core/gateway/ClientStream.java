@@ -80,7 +80,7 @@ final class ClientStream implements SessionStream, ClientListener {
         inputThrottle = new InputThrottle(link, gateway.router.pauses);
         writer = new FrameWriter<>(outbox, link, ServerFrame.newBuilder());
         append(FrameWriter.SMALL_MESSAGE_BYTES)
-                .setClusterId(gateway.context.layout.clusterId())
+                .setClusterId(gateway.announcedClusterId)
                 .setBroker(BrokerIdentity.newBuilder()
                         .setName(gateway.context.nodeName)
                         .setIncarnation(gateway.router.membership.getIncarnation()));

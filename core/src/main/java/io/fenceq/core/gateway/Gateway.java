@@ -70,6 +70,7 @@ public final class Gateway implements Role {
     private final RoleExecutor executor;
     private final AuditListener auditListener;
     int nextCallId;
+    volatile long announcedClusterId;
 
     public Gateway(
             Context context,
@@ -83,6 +84,7 @@ public final class Gateway implements Role {
         this.executor = executor;
         this.auditListener = auditListener;
         this.context = context;
+        announcedClusterId = context.layout.clusterId();
         nextCallId = context.random.nextInt();
         outbox = new FrameWriter.Outbox(context);
         queueShares = new QueueShares(context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
@@ -136,6 +138,11 @@ public final class Gateway implements Role {
     /** May be called on any thread. The result is for the owner that runs on {@code ownerExecutor}. */
     public PermitSource createPermitSource(RoleExecutor ownerExecutor) {
         return new PermitRelay(router, executor, ownerExecutor);
+    }
+
+    /** Sets {@code ServerFrame.cluster_id} of later streams, which is the store's ID at first. May be called on any thread. */
+    public void setAnnouncedClusterId(long clusterId) {
+        announcedClusterId = clusterId;
     }
 
     /** May be called on any thread. */

@@ -9,6 +9,7 @@ public final class FormatRow {
     private boolean isCurrent;
     private boolean areTimersMigrated;
     private boolean areLabelsCopied;
+    private long originalClusterId;
 
     public FormatRow(boolean isStored) {
         isCurrent = isStored;
@@ -18,6 +19,7 @@ public final class FormatRow {
     public void setStoredRecord(FormatRecord format) {
         areTimersMigrated = format.getAreTimersMigrated();
         areLabelsCopied = format.getAreLabelsCopied();
+        originalClusterId = format.getOriginalClusterId();
         isCurrent = format.getVersion() == RowKeys.FORMAT_VERSION;
     }
 
@@ -45,6 +47,7 @@ public final class FormatRow {
                 .setVersion(RowKeys.FORMAT_VERSION)
                 .setAreTimersMigrated(areTimersMigrated)
                 .setAreLabelsCopied(areLabelsCopied)
+                .setOriginalClusterId(originalClusterId)
                 .build();
         mutations.put(RowKeys.forTable(RowKeys.FORMAT), format.toByteArray(), Mutations.NEVER_EXPIRES);
         isCurrent = true;

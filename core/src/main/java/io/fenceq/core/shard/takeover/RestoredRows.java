@@ -53,6 +53,11 @@ public final class RestoredRows {
         mutations.put(createMarkerKey(), format.toByteArray(), Mutations.NEVER_EXPIRES);
     }
 
+    /** Returns the cluster ID that clients get from the store with {@code storeClusterId} and {@code format}. */
+    public static long getOriginalClusterId(FormatRecord format, long storeClusterId) {
+        return format.getOriginalClusterId() == 0 ? storeClusterId : format.getOriginalClusterId();
+    }
+
     /** Returns why no broker may serve a shard with {@code format}, or null. */
     public static @Nullable String findRefusal(FormatRecord format) {
         if (format.getIsSealed())
@@ -74,7 +79,9 @@ public final class RestoredRows {
             case RowKeys.FORMAT -> {
                 // The first owner rebuilds the index of resident partitions.
                 if (key.length > 1) yield null;
-                int version = RowValues.parseValue(FormatRecord.parser(), value).getVersion();
+                FormatRecord format = RowValues.parseValue(FormatRecord.parser(), value);
+                checkArgument(!isUnfinished(format), "cannot back up the store: %s", findRefusal(format));
+                int version = format.getVersion();
                 checkArgument(
                         version >= RowKeys.MIN_FORMAT_VERSION && version <= RowKeys.FORMAT_VERSION,
                         "the backup has row format version %s, but this release reads only versions %s to %s",

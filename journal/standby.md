@@ -36,3 +36,10 @@ The seals need not be simultaneous: once all are in a cut, so is everything that
 ## Not done
 
 A standby cannot pass a gap, because a new base does not say which rows were deleted meanwhile. It also applies every later base, since a segment does not tell pages from commits.
+
+## The cluster ID after a switchover
+
+An SDK takes another `ServerFrame.cluster_id` for a loss, and the standby has its own ID. So a key whose enqueue had failed during a switchover stayed suspended.
+`StandbyHistoryTest` missed that, because its calls outlast the switchover. The SDKs cannot judge by the history ID instead: a new, empty cluster has ID 0 too.
+The store cannot take over the source's ID either, since its nodes refuse foreign peers by it. A lossless promotion therefore writes the source's ID into the format rows, and a broker reads it at its start.
+If the store gives no answer then, streams get the store's own ID until a repeated read succeeds. That can suspend a key without need, but cannot hide a loss.

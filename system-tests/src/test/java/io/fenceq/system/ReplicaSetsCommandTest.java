@@ -58,6 +58,19 @@ class ReplicaSetsCommandTest {
     }
 
     @Test
+    void leavesAValidSetUnusedIfAnotherCannotJoin() throws Exception {
+        String first = startSet(options -> options);
+        String valid = startSet(options -> options);
+        String used = startSet(options -> options);
+        writeRows(used, "used");
+
+        assertFails("has been used by broker", changeSets(first, "--add=" + valid + "," + used));
+
+        changeSets(used, "--add=" + valid).assertSuccess("");
+        assertRows(used, "used");
+    }
+
+    @Test
     void refusesSetsThatCannotJoinAndStopsAtAFullDisk() throws Exception {
         String first = startSet(options -> options);
         String used = startSet(options -> options);

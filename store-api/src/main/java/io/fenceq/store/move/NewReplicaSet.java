@@ -33,13 +33,21 @@ public record NewReplicaSet(long id, List<ReplicaSetEntry.Node> nodes, List<Shar
         return layout.withSet(new ReplicaSetEntry(index, id, nodes, false));
     }
 
+    /** Throws if the set has been used or belongs to another store, and changes nothing. */
+    public void checkUnused(SlotStore store, StoreLayout layout) throws IOException, InterruptedException {
+        if (layout.findSetById(id) != null) return;
+        ShardLocation binding = LayoutRow.getLocation(layout, connectToSet(store, layout));
+        LeaseRecord lease = store.readLease(binding);
+        if (LayoutRow.isBoundToOtherStore(lease, layout.clusterId())) throw createError("belongs to another store");
+        if (lease.epoch() > 0) return;
+        var unused = readUnusedLeases(store, listInitialLocations(binding.group()));
+    }
+
     /** Makes the set unusable for any other store. Throws unless it is unused, or bound to the store of {@code layout}. */
     void bindTo(SlotStore store, StoreLayout layout) throws IOException, InterruptedException {
         if (layout.findSetById(id) != null) return;
-        StoreLayout extended = addTo(layout);
-        int index = Objects.requireNonNull(extended.findSetById(id)).index();
-        store.adoptLayout(extended);
-        ShardLocation binding = LayoutRow.getLocation(extended, index);
+        int index = connectToSet(store, layout);
+        ShardLocation binding = LayoutRow.getLocation(layout, index);
         if (store.readLease(binding).epoch() == 0) dropInitialSlots(store, binding.group());
         if (!(store.writeOperation(binding.group(), LayoutRow.createBinding(layout.clusterId()))
                 instanceof WriteResult.Acquired)) throw createError("belongs to another store");
@@ -47,11 +55,22 @@ public record NewReplicaSet(long id, List<ReplicaSetEntry.Node> nodes, List<Shar
         if (copy != null) LayoutRow.checkNoLoss(LayoutRow.findCopy(store, 0), copy);
     }
 
-    /** A drop of an unused slot fails if a broker has acquired it, and keeps any broker from doing so later. */
-    private void dropInitialSlots(SlotStore store, int firstGroup) throws IOException, InterruptedException {
-        List<ShardLocation> locations = initialLocations.stream()
+    /** Returns the index at which {@code store} now reaches this set. */
+    private int connectToSet(SlotStore store, StoreLayout layout) throws IOException, InterruptedException {
+        StoreLayout extended = addTo(layout);
+        store.adoptLayout(extended);
+        return Objects.requireNonNull(extended.findSetById(id)).index();
+    }
+
+    private List<ShardLocation> listInitialLocations(int firstGroup) {
+        return initialLocations.stream()
                 .map(location -> new ShardLocation(firstGroup + location.group(), location.slot()))
                 .toList();
+    }
+
+    /** A drop of an unused slot fails if a broker has acquired it, and keeps any broker from doing so later. */
+    private void dropInitialSlots(SlotStore store, int firstGroup) throws IOException, InterruptedException {
+        List<ShardLocation> locations = listInitialLocations(firstGroup);
         store.dropSlots(readUnusedLeases(store, locations));
         var unused = readUnusedLeases(store, locations);
     }

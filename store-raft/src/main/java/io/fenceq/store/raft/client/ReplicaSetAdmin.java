@@ -62,6 +62,8 @@ public final class ReplicaSetAdmin implements AutoCloseable {
                         "replica set " + known.index() + " is both added and removed; nothing was changed");
             setsById.putIfAbsent(set.id(), set);
         }
+        for (NewReplicaSet set : setsById.values()) set.checkUnused(stream.getSlotStore(), layout);
+        stream.getSlotStore().adoptLayout(layout);
         var random = new SecureRandom();
         var mover = new ShardMover(stream.getSlotStore(), stream, () -> random.nextLong(2, Long.MAX_VALUE));
         return new Rebalancer(mover, host).changeSets(List.copyOf(setsById.values()), removedIndexes);

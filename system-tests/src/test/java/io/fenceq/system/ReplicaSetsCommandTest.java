@@ -58,6 +58,15 @@ class ReplicaSetsCommandTest {
     }
 
     @Test
+    void reportsAnInvalidOptionValueAsAUsageError() throws Exception {
+        String address = startSet(options -> options);
+        for (String option : List.of("--add=nonsense", "--parallel-moves=0", "--remove=-1")) {
+            CommandOutcome outcome = changeSets(address, option);
+            assertEquals(2, outcome.exitStatus(), option + ": " + outcome.output());
+        }
+    }
+
+    @Test
     void leavesAValidSetUnusedIfAnotherCannotJoin() throws Exception {
         String first = startSet(options -> options);
         String valid = startSet(options -> options);

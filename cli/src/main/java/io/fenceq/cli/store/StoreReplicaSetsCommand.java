@@ -6,6 +6,7 @@ import io.fenceq.cli.connection.NodeTlsOptions;
 import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.client.ReplicaSetAdmin;
+import io.fenceq.transport.Addresses;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,10 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "replica-sets",
@@ -49,13 +53,16 @@ final class StoreReplicaSetsCommand implements Callable<Integer> {
     @Mixin
     NodeTlsOptions tls = new NodeTlsOptions();
 
+    @Spec
+    CommandSpec specification = CommandSpec.create();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        checkArgument(
-                parallelMoveCount >= 1 && parallelMoveCount <= MAX_PARALLEL_MOVE_COUNT,
-                "--parallel-moves must be 1 to %s but is %s",
-                MAX_PARALLEL_MOVE_COUNT,
-                parallelMoveCount);
+        try {
+            checkOptions();
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(specification.commandLine(), e.getMessage(), e);
+        }
         try (var admin = new ReplicaSetAdmin(tls.loadSecurity(), addresses);
                 var display = new MoveDisplay(parallelMoveCount)) {
             StoreLayout previous = admin.readLayout();
@@ -75,5 +82,15 @@ final class StoreReplicaSetsCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private void checkOptions() {
+        checkArgument(
+                parallelMoveCount >= 1 && parallelMoveCount <= MAX_PARALLEL_MOVE_COUNT,
+                "--parallel-moves must be 1 to %s but is %s",
+                MAX_PARALLEL_MOVE_COUNT,
+                parallelMoveCount);
+        for (int index : removedIndexes) checkArgument(index >= 0, "--remove must not be negative but is %s", index);
+        addedAddresses.forEach(Addresses::parseAddress);
     }
 }

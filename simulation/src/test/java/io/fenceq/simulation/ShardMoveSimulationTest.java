@@ -19,13 +19,18 @@ class ShardMoveSimulationTest {
     void keepsEveryGuaranteeWhileShardsMove() {
         List<ScalingOperator> operators = new ArrayList<>();
         int seedCount = Integer.getInteger("seedCount", 12);
-        for (int seed = 1; seed <= seedCount; seed++) {
+        // A seed draws its shards and changes, and moves 1.4 shards on average.
+        for (int seed = 1; seed <= seedCount || countMoves(operators) <= 2 * seedCount; seed++) {
+            assertTrue(seed <= 4 * seedCount, "moveCount=" + countMoves(operators));
             Simulation.runSeed(seed, null, cluster -> {
                 operators.add(new ScalingOperator(cluster, mover -> mover));
                 return operators.get(operators.size() - 1)::isFinished;
             });
         }
-        assertTrue(operators.stream().mapToInt(ScalingOperator::getMoveCount).sum() > seedCount);
+    }
+
+    private static int countMoves(List<ScalingOperator> operators) {
+        return operators.stream().mapToInt(ScalingOperator::getMoveCount).sum();
     }
 
     @Test

@@ -47,6 +47,9 @@ The owner thread of a shard was its number divided by the group count. Adding a 
 `store recover` can undo a seal, a copy or a change of the layout, each independently. Repairing each case was replaced by one rule: probe all 65,535 slots of every group, and take the highest one
 that the layout or a seal names, or that a broker has used. Every set keeps a copy of the layout, since set 0 may forget that the others exist. If all copies are lost too, only the operator knows, hence `--other-sets`.
 
+That rule first emptied a shard whose highest slot was incomplete, and then dropped an earlier complete copy, as when both sets of a move return to a time before it.
+Brokers merge locations by the higher slot, so the layout cannot point back. The repair instead moves the latest complete copy to a new slot, with the ordinary mover. A sealed source serves no read, so it is still not used.
+
 The first partition of a queue in each store group holds its labels. Moves change which partitions share a group, so a recovery now reads all of them.
 
 ## What the checks found

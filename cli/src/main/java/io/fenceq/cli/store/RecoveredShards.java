@@ -6,6 +6,7 @@ import io.fenceq.store.ReplicaSetEntry;
 import io.fenceq.store.Store;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.move.LayoutRepair;
+import io.fenceq.store.move.ShardMover;
 import io.fenceq.store.raft.client.RaftShardStream;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.rpc.ClusterDescription;
@@ -33,8 +34,8 @@ record RecoveredShards(ClusterDescription set, List<String> otherAddresses, Tran
         }
         LayoutRepair.Result repair;
         try (var stream = RaftShardStream.connect(security, listAddresses(), Messages.RECOVERY_CLIENT_NAME)) {
-            repair = new LayoutRepair(
-                            stream.getSlotStore(), DataLossWriter.createRandomId(), DataLossWriter.deriveEpochAbove(1))
+            var mover = new ShardMover(stream.getSlotStore(), stream, DataLossWriter::createRandomId);
+            repair = new LayoutRepair(mover, DataLossWriter.createRandomId(), DataLossWriter.deriveEpochAbove(1))
                     .repairLayout();
         } catch (IOException e) {
             throw new IOException(

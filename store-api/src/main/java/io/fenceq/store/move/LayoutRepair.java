@@ -5,6 +5,7 @@ import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
+import io.fenceq.store.ShardMove;
 import io.fenceq.store.SlotStore;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.stream.ImportProgress;
@@ -15,11 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each shard one location again, after a replica set has lost writes. The loss can have undone seals, copies and changes of
  * the layout, each independently. A shard continues at the latest location that the layout or a seal names, or that a broker has
- * used. No broker may use the affected set meanwhile. After an interruption, the repair can run again.
+ * used. If that location is incomplete, the latest complete copy moves to a later slot, because locations only advance.
+ * No broker may use the affected set meanwhile. After an interruption, the repair can run again.
  */
 public final class LayoutRepair {
     private static final int PROBES_PER_REQUEST = 8192;
@@ -27,14 +30,16 @@ public final class LayoutRepair {
     /** {@code emptiedShards} had no complete copy left, and start again without rows. */
     public record Result(StoreLayout layout, List<Integer> emptiedShards) {}
 
+    private final ShardMover mover;
     private final SlotStore store;
     private final long historyId;
     private final long epoch;
     private final Map<ShardLocation, LeaseRecord> leasesByLocation = new LinkedHashMap<>();
 
-    /** An emptied shard gets a {@link DataLossMarker} with {@code historyId} and {@code epoch}. */
-    public LayoutRepair(SlotStore store, long historyId, long epoch) {
-        this.store = store;
+    /** A shard whose location is replaced gets a {@link DataLossMarker} with {@code historyId} and {@code epoch}. */
+    public LayoutRepair(ShardMover mover, long historyId, long epoch) {
+        this.mover = mover;
+        store = mover.store();
         this.historyId = historyId;
         this.epoch = epoch;
     }
@@ -60,24 +65,39 @@ public final class LayoutRepair {
         });
         layout = layout.withLocations(claims).withMoves(List.of()).withMoverId(historyId);
         List<ShardLocation> replacements = new ArrayList<>();
+        List<ShardMove> moves = new ArrayList<>();
+        List<Integer> emptiedShards = new ArrayList<>();
         for (ShardLocation location : layout.locations()) {
             if (!layout.hasGroup(location.group())) {
                 throw new IOException("a shard has moved to replica set " + layout.getSetIndex(location.group())
                         + ", which the remaining layout lacks; give that set's nodes as --other-sets");
             }
-            if (!isComplete(location)) replacements.add(createEmptyCopy(location));
+            if (isComplete(location)) continue;
+            int shard = layout.getShardOfSlot(location.slot());
+            ShardLocation source = findLatestCompleteCopy(shard);
+            ShardLocation latest = source != null && source.isAfter(location) ? source : location;
+            // The target is in the set that lost the shard, whose recovery marks it even if this run stops after the
+            // seal.
+            ShardLocation target = Rebalancer.selectUnusedSlots(store, Map.of(latest, location.group()))
+                    .get(0)
+                    .target();
+            if (source == null) {
+                emptiedShards.add(shard);
+            } else {
+                var move = new ShardMove(source, target);
+                mover.moveShard(move, () -> {});
+                moves.add(move);
+            }
+            markDataLoss(target);
+            replacements.add(target);
         }
         layout = layout.withLocations(replacements).withVersion(layout.version() + 1);
         LayoutRow.writeCopies(store, layout);
         store.adoptLayout(layout);
         layout.locations().forEach(leasesByLocation::remove);
         store.dropSlots(leasesByLocation);
-        return new Result(
-                layout,
-                replacements.stream()
-                        .map(ShardLocation::slot)
-                        .map(layout::getShardOfSlot)
-                        .toList());
+        mover.dropSources(moves);
+        return new Result(layout, List.copyOf(emptiedShards));
     }
 
     private StoreLayout readLatestLayout() throws IOException, InterruptedException {
@@ -121,13 +141,20 @@ public final class LayoutRepair {
         return progress != null && ImportProgress.decode(progress).phase() != ImportProgress.Phase.COPYING;
     }
 
-    private ShardLocation createEmptyCopy(ShardLocation lost) throws IOException, InterruptedException {
-        ShardLocation location = Rebalancer.selectUnusedSlots(store, Map.of(lost, lost.group()))
-                .get(0)
-                .target();
-        store.write(
-                location.group(),
-                DataLossMarker.createOperations(location.slot(), LeaseRecord.INITIAL, historyId, epoch));
-        return location;
+    private @Nullable ShardLocation findLatestCompleteCopy(int shard) throws IOException, InterruptedException {
+        ShardLocation latest = null;
+        for (ShardLocation location : leasesByLocation.keySet()) {
+            if (store.getLayout().getShardOfSlot(location.slot()) == shard
+                    && (latest == null || location.isAfter(latest))
+                    && isComplete(location)) latest = location;
+        }
+        return latest;
+    }
+
+    private void markDataLoss(ShardLocation location) throws IOException, InterruptedException {
+        LeaseRecord lease = store.readLease(location);
+        // A copy has the epoch of its source, which an earlier recovery may have raised.
+        long markerEpoch = Math.max(epoch, lease.epoch() + 2);
+        store.write(location.group(), DataLossMarker.createOperations(location.slot(), lease, historyId, markerEpoch));
     }
 }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
 import io.fenceq.store.Seals;
@@ -104,6 +105,32 @@ final class RebalancerTest implements Rebalancer.Host {
         assertTrue(error.getMessage().contains("has used all of its 1 slots"), error::toString);
     }
 
+    @Test
+    void repairKeepsTheSourceOfAMoveThatBothSetsHaveLost() throws Exception {
+        store = new InMemoryShardStream(1, 6, SET_COUNT);
+        for (int count = 0; count < 600; count++) writeShard(count % 6);
+        Map<Integer, Map<String, String>> expectedRowsByShard = new HashMap<>();
+        for (int shard : List.of(1, 4)) expectedRowsByShard.put(shard, describeRows(store.locateShard(shard)));
+        List<Integer> entryCounts = List.of(store.countEntries(1), store.countEntries(2));
+        // One shard of set 1 moves to set 0, and the other to set 2. Only set 0 keeps its writes.
+        changeSets(Set.of(), Set.of(1));
+        int lostShard = store.locateShard(1).group() == 2 ? 1 : 4;
+        assertEquals(2, store.locateShard(lostShard).group());
+        changeSets(Set.of(1), Set.of());
+        store.rollBackGroup(1, entryCounts.get(0));
+        store.rollBackGroup(2, entryCounts.get(1));
+
+        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+
+        assertFalse(result.emptiedShards().contains(lostShard), result::toString);
+        ShardLocation location = result.layout().getLocation(lostShard);
+        assertFalse(expectedRowsByShard.get(lostShard).isEmpty());
+        assertEquals(expectedRowsByShard.get(lostShard), describeRows(location));
+        assertTrue(DataLossMarker.isLastWrite(store.readLease(location)));
+        assertEquals(MARKER_EPOCH, store.readLease(location).epoch());
+        assertTrue(Seals.isDropped(store.readLease(new ShardLocation(1, lostShard))));
+    }
+
     /** A command stops at a random call, and then random sets return to random earlier states. */
     @ParameterizedTest
     @MethodSource("listSeeds")
@@ -143,7 +170,7 @@ final class RebalancerTest implements Rebalancer.Host {
             Optional.ofNullable(LayoutRow.findCopy(store, index)).ifPresent(copies::add);
         store.adoptLayout(Collections.max(copies, Comparator.comparingLong(StoreLayout::version)));
 
-        LayoutRepair.Result result = new LayoutRepair(store, 9, MARKER_EPOCH).repairLayout();
+        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
 
         StoreLayout layout = LayoutRow.readLayout(store);
         assertEquals(List.of(), layout.moves());
@@ -163,7 +190,7 @@ final class RebalancerTest implements Rebalancer.Host {
         }
         assertEquals(
                 layout.locations(),
-                new LayoutRepair(store, 10, MARKER_EPOCH)
+                new LayoutRepair(createMover(), 10, MARKER_EPOCH)
                         .repairLayout()
                         .layout()
                         .locations());
@@ -175,8 +202,11 @@ final class RebalancerTest implements Rebalancer.Host {
                 .sorted()
                 .map(id -> new NewReplicaSet(id, List.of(), List.of()))
                 .toList();
-        var mover = new ShardMover(store, store, () -> random.nextLong(2, Long.MAX_VALUE));
-        return new Rebalancer(mover, this).changeSets(addedSets, removedIndexes);
+        return new Rebalancer(createMover(), this).changeSets(addedSets, removedIndexes);
+    }
+
+    private ShardMover createMover() {
+        return new ShardMover(store, store, () -> random.nextLong(2, Long.MAX_VALUE));
     }
 
     private void writeShard(int shard) {
@@ -194,6 +224,7 @@ final class RebalancerTest implements Rebalancer.Host {
     private Map<String, String> describeRows(ShardLocation location) {
         Map<String, String> rows = store.getCopy(location).describeRows();
         rows.remove(HexFormat.of().formatHex(ImportProgress.createKey()));
+        rows.remove(HexFormat.of().formatHex(DataLossMarker.createKey()));
         return rows;
     }
 

@@ -3,9 +3,11 @@ package io.fenceq.store.raft.server;
 import com.google.protobuf.ByteString;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.raft.consensus.LeaderZones;
+import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus.DiskSpace;
 import io.fenceq.store.raft.rpc.ReplicaSet;
 import io.fenceq.store.raft.state.SnapshotExports;
+import io.fenceq.transport.Connection;
 import io.fenceq.transport.Endpoint;
 import io.fenceq.transport.Handshake;
 import java.io.IOException;
@@ -74,6 +76,11 @@ public interface StoreHost {
 
     /** Returns whether a recovery has started and has not yet raised the epochs, so that brokers must wait. */
     boolean isRecoveryLocked();
+
+    /** Returns whether the recovery lock refuses the reads, writes and stream requests of {@code connection}. */
+    default boolean isLockedFor(Connection connection) {
+        return isRecoveryLocked() && !connection.getPeer().nodeName().equals(Messages.RECOVERY_CLIENT_NAME);
+    }
 
     /** Waits for the disk. */
     void setRecoveryLock(boolean isLocked) throws IOException;

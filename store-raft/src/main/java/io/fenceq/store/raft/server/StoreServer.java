@@ -231,9 +231,7 @@ public final class StoreServer implements TransportServer.Acceptor, AutoCloseabl
                 relay.forwardRequest(type, requestId, body);
                 return;
             }
-            if ((type == Messages.WRITE || type == Messages.READ)
-                    && host.isRecoveryLocked()
-                    && !connection.getPeer().nodeName().equals(Messages.RECOVERY_CLIENT_NAME)) {
+            if ((type == Messages.WRITE || type == Messages.READ) && host.isLockedFor(connection)) {
                 connection.send(Messages.encodeRetry(requestId, RECOVERY_LOCK_REASON));
                 return;
             }

@@ -71,7 +71,7 @@ final class StreamHandler implements AutoCloseable {
             return;
         }
         CommittedLog log = group.log().findCommittedLog().orElse(null);
-        if (log == null || !group.log().isLeader() || host.isRecoveryLocked()) {
+        if (log == null || !group.log().isLeader() || host.isLockedFor(connection)) {
             connection.send(Messages.encodeRetry(requestId, "not a serving leader"));
             return;
         }

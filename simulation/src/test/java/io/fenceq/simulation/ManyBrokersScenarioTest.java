@@ -15,6 +15,7 @@ import io.fenceq.simulation.runtime.Network;
 import io.fenceq.simulation.runtime.Node;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
+import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -91,8 +92,10 @@ class ManyBrokersScenarioTest {
 
         request = Request.newBuilder();
         request.getLeaseTasksBuilder().addQueues("other");
+        Network network = scenario.cluster.getNetwork();
+        long firstPacketCount = network.getPacketCount();
         Set<String> subscribedOwners = new HashSet<>();
-        scenario.cluster.getNetwork().setFrameObserver((from, to, frame) -> {
+        network.setFrameObserver((from, to, frame) -> {
             if (frame instanceof GatewayFrame gatewayFrame
                     && gatewayFrame.getSubscriptionsList().stream()
                             .anyMatch(pool -> pool.getSelectorsList().contains("other"))) subscribedOwners.add(to);
@@ -102,6 +105,9 @@ class ManyBrokersScenarioTest {
         }
         scenario.scheduler.runFor(200 * MILLI);
         assertEquals(1, subscribedOwners.size(), subscribedOwners::toString);
+        long packetsPerPool = (network.getPacketCount() - firstPacketCount) / BROKER_COUNT;
+        KnownIssue.expectFailure(
+                "packetsPerPool", () -> assertTrue(packetsPerPool < BROKER_COUNT, "packetsPerPool=" + packetsPerPool));
     }
 
     @Test

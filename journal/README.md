@@ -24,9 +24,12 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [Where the time goes, and pacing the event loops](event-loop-pacing.md) | Wake-ups against batch size |
 | [Requests pass the gateway as bytes](flat-gateway.md) | What the gateway keeps of a request |
 | [What a task costs its owner](owner-cost.md) | CPU time per task |
-| [What the flat path gained in a cluster](flat-path-measurements.md) | Alternating runs against 0.4.1, and why the gain is small |
+| [What the flat path gained in a cluster](flat-path-measurements.md) | Alternating runs against 0.4.1 |
 | [An owner without message objects](flat-owner.md) | Decoding in place, tables by digest, and one output buffer per commit |
 | [Deciding an enqueue without a read](key-filter.md) | Filters of task keys and ordering keys at the owner |
+| [Releasing a commit's results](commit-release.md) | One copy per run of responses |
+| [One row for a task that is leased at once](combined-rows.md) | Combined rows, compared with journal rows |
+| [Holding refused enqueues in the Java SDK](enqueue-windows.md) | A window instead of a backoff per enqueue |
 | [Spacing store requests](request-pacing.md) | When an owner sends a store request |
 | [Dispatch](dispatch.md) | Matching tasks and workers across brokers |
 | [Missed turns](missed-turns.md) | Why no subscribed queue starves |

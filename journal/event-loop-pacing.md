@@ -85,3 +85,19 @@ p99. A few slow seconds per minute set it.
 - A filter of task keys at the owner, to skip the read (0.3 ms). It would have to hold a week of keys to have no false negatives, so it
   would speed up a benchmark and not a production cluster.
 - A broker and a replica in one process. Only a third of the brokers' requests would stay within it.
+
+## Pacing by load
+
+Above 100,000 tasks/s, CPU is the limit rather than latency, and an iteration still carried only a few requests. `LoadPacing` therefore gives a thread an interval
+that grows from 0 at 30,000 requests per second to 1.5 ms at 100,000. Single runs of `peer-wide` at 260,000 tasks/s on 12 cores, with steps of a few seconds on
+hosts that differed:
+
+| Variant | Brokers' CPU per task (µs) |
+|---|---|
+| No pacing by load | 21.0 |
+| **Pacing by load** | About 18 |
+| With a young generation of 48 MiB | 19.2 |
+| With compact object headers | 17.8 |
+| **With one client thread per broker instead of two** | 16.6; at 140,000 tasks/s, 22.3 instead of 32 |
+
+So a broker has fewer client threads than before. Three store groups instead of one cost about 6 µs more per task, and two groups loaded three brokers unevenly.

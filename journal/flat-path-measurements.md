@@ -51,3 +51,18 @@ was about 72% busy at both rates in five of six runs. This suggests that a cost 
 
 At 180,000 tasks/s the servers used under 8 of their 12 cores. `cluster up` gives each broker one owner thread and the store one group, and those threads were the busiest.
 Larger batches and more of these threads are the next things to try.
+
+## With key filters, combined rows and pacing by load
+
+Two series of three alternating runs, with nine producers and a generator heap of 16 GiB. Each run rose through two short steps to 5 s of warm-up and 60 s measured.
+2ae98ce7 lacks the rule for [late leases](late-leases.md), and has the two changes that were tried beside it.
+
+| Build | Offered tasks/s | Dispatch p99 (ms) | Failed enqueues | Server CPU per task (µs) |
+|---|---|---|---|---|
+| a7faaf5 | 130,000 | 18,842; 130; 39 | 54,635; 0; 0 | 71; 65; 64 |
+| 2ae98ce7 | 280,000 | 154; 58; 171 | 0; 0; 0 | 29; 27; 27 |
+| a7faaf5 | 130,000 | Unbounded; 159; 27 | 227,170; 0; 0 | 75; 65; 64 |
+| 58e9a93d | 300,000 | 7,205; 5,018; 119 | 35,287; 3,490; 0 | 32; 31; 25 |
+
+In the first two runs at 300,000 tasks/s, the cluster fell seconds behind and then completed about 305,000 tasks/s; the cause of the onset was not traced.
+The best short step was 330,000 tasks/s for 4 s, at 26.9 µs: 14.9 in the brokers and 12.0 in the store nodes. It used 8.9 of the 12 cores.

@@ -53,3 +53,9 @@ is the JVM's own ergonomics with `ErgoHeapSizeLimit`, so no script computes it, 
 
 The optimizing compiler needs 24 s of CPU for a gateway and an owner in a loop without sockets. Less inlining (`FreqInlineSize=100`, `InlineSmallCode=1000`) cut that to 13 s,
 but the first 300,000 tasks took as long (5.0 against 5.4 s), and later ones 7.4 instead of 6.1 µs. Without tiers it took 18 s, with no gain either. Neither was kept.
+
+## Less inlining after all
+
+In a cluster under a rising load, the brokers' optimizing compiler took 24 µs per task during the first steps, on the cores that the load needed. With the two
+limits above it took 9.4 µs, and the brokers' later cost was the same (18.0 against 17.8 µs). These were single runs. **Wrong guess:** that the loop without sockets,
+which has idle cores for its compiler, predicts this. The limits are now set.

@@ -54,3 +54,17 @@ write ordinary rows. The limit is now 8,192. This follows from the code; its gai
 
 - The first second of an overload completes 54 to 81% of the capacity.
 - A demand of 1 to 2 times the capacity alternates between a flood and catching up. In the model, the seconds with such a change lost 15 to 20%.
+
+## Two other changes that were tried
+
+With key filters and without the rule above, 4 of 100 seeds of the cold start kept refusing, and so did 2 of 20 seeds with a store 150 ms away. Both changes below are
+in 2ae98ce7, and neither is in the product.
+
+| Change | Result in the model |
+|---|---|
+| No burst of store requests once half of the allowed ones are in flight. Traces showed bursts of tiny writes that used up the limit, and then gaps of 40 to 80 ms. | The distant store passed on 20 seeds. Four other seeds of the cold start failed. |
+| Also read a backlog's next page at once, valid up to the first unconfirmed change. A backlog that grows at its end drains by one page per commit: 2,816 tasks/s at a latency of 90 ms. | That limit was gone, but eight seeds failed: a standing backlog costs three rows per task, and the load did not fit then. |
+| Both, without key filters | 3 of 3,800 cases failed. |
+
+The rule for late leases alone passed all 3,800 cases with key filters, so it was kept alone. That margin is thin, because any change of timing moves a few seeds.
+The limit of one page per commit remains.

@@ -62,3 +62,8 @@ The transfers were measured by themselves with `peer` at 42,000 tasks/s, on four
 | | 16,400, 12,300, 10,400 | 25% | Fell behind, on machines that were slow in other runs too |
 
 So they even out the load, which should raise the highest rate by about a quarter. Below that rate, no gain in latency showed.
+
+## Threads of one index
+
+A shard's owner thread follows from its number. Balancing only the brokers' totals could give a broker's busy shards all to one thread, so placement now balances
+the shards of each thread index across the brokers. The gain was not measured by itself.

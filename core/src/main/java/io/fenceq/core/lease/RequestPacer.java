@@ -53,10 +53,15 @@ final class RequestPacer {
         return nextNanos;
     }
 
-    /** A request that leaves early delays only the next one. */
-    void recordRequest(long nowNanos, long intervalNanos) {
-        nextNanos = Longs.constrainToRange(nextNanos, nowNanos - (BURST_REQUESTS - 1) * intervalNanos, nowNanos)
-                + intervalNanos;
+    /**
+     * A request that leaves early delays only the next one.
+     *
+     * @param allowsBurst false if few more requests may be in flight. A burst would use up those, its answers would arrive
+     *     together, and the pipeline would alternate between bursts and gaps.
+     */
+    void recordRequest(long nowNanos, long intervalNanos, boolean allowsBurst) {
+        long burstNanos = allowsBurst ? (BURST_REQUESTS - 1) * intervalNanos : 0;
+        nextNanos = Longs.constrainToRange(nextNanos, nowNanos - burstNanos, nowNanos) + intervalNanos;
     }
 
     long getRoundTripNanos() {

@@ -254,7 +254,7 @@ final class RequestPipeline<O, R> {
         request.sentNanos = context.getNanos();
         request.deadlineNanos = request.sentNanos + Math.max(Math.max(baseNanos, backoffNanos), 2 * lateLatencyNanos);
         inFlight.add(request);
-        pacer.recordRequest(request.sentNanos, intervalNanos);
+        pacer.recordRequest(request.sentNanos, intervalNanos, inFlight.size() <= getMaxRequestsInFlight() / 2);
         deadlineTimer.scheduleBy(request.deadlineNanos);
         context.metrics.increment(kind.requestCounter());
         sender.accept(request.operations, results -> handleResults(request, results));

@@ -49,8 +49,10 @@ public final class PagedIndex {
     private final Function<IndexEntry, byte[]> toRowKey;
     private final SortedEntries window = new SortedEntries();
     private IndexEntry cursor;
-    // The last commit that changes the index at or above the cursor. A page read must include it.
-    private long unpagedWriteSequence;
+    // The changes at or above the cursor. Most indexes never have one.
+    private @Nullable UnpagedChanges unpagedChanges;
+    // Whether the last page ended at changes that it could not include. Only a read after their commit can pass them.
+    private boolean wasPageLimited;
     private int pageRows;
     // The entries that left the window, with the budget exhausted, in lastRemovalSecond and in the second before.
     private long lastRemovalSecond;
@@ -134,7 +136,7 @@ public final class PagedIndex {
         if (window.size() > 2 * getMaxPageRows()) {
             cursor = window.removeLast();
             budget.remainingEntries++;
-            unpagedWriteSequence = storage.tenure.getOpenSequence();
+            recordUnpagedPosition(cursor);
             if (load != null) load.isVoid = true;
         }
         return IndexEntry.comparePositions(entry, cursor) < 0;
@@ -150,8 +152,18 @@ public final class PagedIndex {
         if (load == null) {
             var newLoad = new PageLoad();
             load = newLoad;
-            if (unpagedWriteSequence <= storage.tenure.getConfirmedSequence()) readPage(newLoad);
-            else storage.tenure.afterCommit(() -> readPage(newLoad));
+            IndexEntry unconfirmed = unpagedChanges == null
+                    ? null
+                    : unpagedChanges.findFirstPosition(storage.tenure.getConfirmedSequence());
+            if (unconfirmed == null) {
+                readPage(newLoad);
+            } else if (wasPageLimited || IndexEntry.comparePositions(unconfirmed, cursor) <= 0) {
+                storage.tenure.afterCommit(() -> readPage(newLoad));
+            } else {
+                // A backlog that grows at its end would otherwise drain by one page per commit.
+                newLoad.limit = unconfirmed;
+                readPage(newLoad);
+            }
         }
         load.callbacks.add(callback);
     }
@@ -177,8 +189,13 @@ public final class PagedIndex {
         lastRemovalSecond = second;
     }
 
+    private void recordUnpagedPosition(IndexEntry position) {
+        if (unpagedChanges == null) unpagedChanges = new UnpagedChanges();
+        unpagedChanges.recordChange(position, storage.tenure.getOpenSequence(), storage.tenure.getConfirmedSequence());
+    }
+
     private void recordUnpagedChange(IndexEntry entry, boolean isPresent) {
-        unpagedWriteSequence = storage.tenure.getOpenSequence();
+        recordUnpagedPosition(entry);
         if (load == null || IndexEntry.comparePositions(entry, load.limit) >= 0) return;
         // put alone would keep the key of an earlier removal, which has only the fields that order the index.
         load.isPresentByEntry.remove(entry);
@@ -206,7 +223,8 @@ public final class PagedIndex {
             isPresentByEntry.putIfAbsent(last, true);
         }
         IndexEntry pageEnd = page.hasMore() ? getPositionAfter(last) : END;
-        cursor = IndexEntry.comparePositions(pageEnd, pageLoad.limit) < 0 ? pageEnd : pageLoad.limit;
+        wasPageLimited = IndexEntry.comparePositions(pageEnd, pageLoad.limit) > 0;
+        cursor = wasPageLimited ? pageLoad.limit : pageEnd;
         isPresentByEntry.headMap(cursor).forEach((entry, isPresent) -> {
             if (isPresent && window.add(entry)) budget.remainingEntries--;
         });

@@ -27,6 +27,9 @@ public final class CombinedTasks {
 
     static final int NO_SLOT = -1;
 
+    /** Bounds a takeover's delay. A saturated shard has leased several pages of tasks, and then needs the cheap rows most. */
+    private static final int MAX_PAGE_COUNT = 8;
+
     private final ShardStorage storage;
     private final List<@Nullable TaskRow> tasksBySlot = new ArrayList<>();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -37,7 +40,7 @@ public final class CombinedTasks {
         this.storage = storage;
     }
 
-    /** Call after the last change of the operation that has leased {@code task}. One page of them bounds a takeover's delay. */
+    /** Call after the last change of the operation that has leased {@code task}. */
     public void combineIfEligible(TaskRow task) {
         KeyRow key = task.leasedKey;
         if (!task.isNewInOpenCommit()
@@ -45,7 +48,7 @@ public final class CombinedTasks {
                 || task.record.bodyId != 0
                 || task.record.bodyBytes > MAX_BODY_BYTES
                 || (task.hasOrderingKey() && (key == null || !key.isImpliedByCurrentTask()))
-                || tasksBySlot.size() - freeSlots.size() >= storage.context.options.maxPageRows()
+                || tasksBySlot.size() - freeSlots.size() >= MAX_PAGE_COUNT * storage.context.options.maxPageRows()
                 || excludedSequence == storage.tenure.getOpenSequence()) return;
         checkState(task.combinedSlot == NO_SLOT, "taskId=%s is already combined", task.record.taskId);
         if (freeSlots.isEmpty()) {

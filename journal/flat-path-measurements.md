@@ -66,3 +66,6 @@ Two series of three alternating runs, with nine producers and a generator heap o
 
 In the first two runs at 300,000 tasks/s, the cluster fell seconds behind and then completed about 305,000 tasks/s; the cause of the onset was not traced.
 The best short step was 330,000 tasks/s for 4 s, at 26.9 µs: 14.9 in the brokers and 12.0 in the store nodes. It used 8.9 of the 12 cores.
+
+**The tail at a low rate became worse.** In three alternating runs of the whole `reference` workload, 23844654 had a p99 of 20 to 29 ms and a7faaf5 of 7.5 to 10.2 ms, with
+equal medians. 9be509ec had no such loss in its short steps. No change since then was timed on `reference` by itself.

@@ -48,7 +48,10 @@ The owner thread of a shard was its number divided by the group count. Adding a 
 that the layout or a seal names, or that a broker has used. Every set keeps a copy of the layout, since set 0 may forget that the others exist. If all copies are lost too, only the operator knows, hence `--other-sets`.
 
 That rule first emptied a shard whose highest slot was incomplete, and then dropped an earlier complete copy, as when both sets of a move return to a time before it.
-Brokers merge locations by the higher slot, so the layout cannot point back. The repair instead moves the latest complete copy to a new slot, with the ordinary mover. A sealed source serves no read, so it is still not used.
+Brokers merge locations by the higher slot, so the layout cannot point back. The repair instead moves the latest complete copy to a new slot, with the ordinary mover. That still emptied a shard whose only copy was a sealed source.
+A test that returned the target to each of its earlier states found two more losses: a target that was complete but behind its sealed source won, and so did a source that was behind its copy.
+The slot number was the wrong order. The repair now orders *states*, by the slot, epoch and sequence at which they were committed, and takes the latest one that any slot has in full.
+The shard stream already read sealed slots; only the importer refused them. A partial copy is still dropped, since its rows contradict each other.
 
 The first partition of a queue in each store group holds its labels. Moves change which partitions share a group, so a recovery now reads all of them.
 

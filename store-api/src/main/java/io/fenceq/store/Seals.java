@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A <i>freeze</i> is an ordinary lease, which brokers leave to its owner for a short time.
- *   <li>A <i>seal</i> names the shard's next location. The slot accepts no further commit or acquisition, and serves no read.
+ *   <li>A <i>seal</i> names the shard's next location. The slot accepts no further commit or acquisition, and only the shard stream reads it.
  *   <li>A <i>drop</i> also expires all rows. It keeps the target of an earlier seal, and otherwise has none.
  * </ul>
  */

@@ -12,6 +12,7 @@ import io.fenceq.store.stream.ImportProgress;
 import io.fenceq.store.stream.ShardImporter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each shard one location again, after a replica set has lost writes. The loss can have undone seals, copies and changes of
- * the layout, each independently. A shard continues at the latest location that the layout or a seal names, or that a broker has
- * used. If that location is incomplete, the latest complete copy moves to a later slot, because locations only advance.
+ * the layout, each independently. A shard continues with the latest state that any slot has in full, be it in use, sealed or a copy.
+ * If that is not in the latest location that the layout or a seal names, or that a broker has used, it is copied to a later slot,
+ * because locations only advance.
  * No broker may use the affected set meanwhile. After an interruption, the repair can run again.
  */
 public final class LayoutRepair {
@@ -29,6 +31,23 @@ public final class LayoutRepair {
 
     /** {@code emptiedShards} had no complete copy left, and start again without rows. */
     public record Result(StoreLayout layout, List<Integer> emptiedShards) {}
+
+    /** Orders the states of one shard. {@code slot} is where the state was committed, even if another slot has a copy of it. */
+    private record Version(int slot, long epoch, long sequence) {
+        private static final Comparator<Version> ORDER = Comparator.comparingInt(Version::slot)
+                .thenComparingLong(Version::epoch)
+                .thenComparingLong(Version::sequence);
+
+        /** A seal follows its freeze by one epoch, and by the commit of the hand-over. */
+        static Version of(int slot, LeaseRecord lease) {
+            int sealCount = Seals.isSealed(lease) ? 1 : 0;
+            return new Version(slot, lease.epoch() - sealCount, lease.lastSequence() - sealCount);
+        }
+
+        boolean isAfter(@Nullable Version other) {
+            return other == null || ORDER.compare(this, other) > 0;
+        }
+    }
 
     private final ShardMover mover;
     private final SlotStore store;
@@ -61,7 +80,7 @@ public final class LayoutRepair {
         leasesByLocation.forEach((location, lease) -> {
             ShardLocation target = Seals.findTarget(lease);
             if (target != null) claims.add(target);
-            else if (!Seals.isSealed(lease) && !ShardImporter.isImporting(lease)) claims.add(location);
+            else if (isOwned(lease)) claims.add(location);
         });
         layout = layout.withLocations(claims).withMoves(List.of()).withMoverId(historyId);
         List<ShardLocation> replacements = new ArrayList<>();
@@ -72,9 +91,9 @@ public final class LayoutRepair {
                 throw new IOException("a shard has moved to replica set " + layout.getSetIndex(location.group())
                         + ", which the remaining layout lacks; give that set's nodes as --other-sets");
             }
-            if (isComplete(location)) continue;
             int shard = layout.getShardOfSlot(location.slot());
-            ShardLocation source = findLatestCompleteCopy(shard);
+            ShardLocation source = findLatestCopy(location);
+            if (location.equals(source)) continue;
             ShardLocation latest = source != null && source.isAfter(location) ? source : location;
             // The target is in the set that lost the shard, whose recovery marks it even if this run stops after the
             // seal.
@@ -83,10 +102,12 @@ public final class LayoutRepair {
                     .target();
             if (source == null) {
                 emptiedShards.add(shard);
-            } else {
+            } else if (isOwned(getLease(source))) {
                 var move = new ShardMove(source, target);
                 mover.moveShard(move, () -> {});
                 moves.add(move);
+            } else {
+                mover.copyUnownedShard(new ShardMove(source, target), getLease(source));
             }
             markDataLoss(target);
             replacements.add(target);
@@ -132,23 +153,47 @@ public final class LayoutRepair {
         return leasesByLocation;
     }
 
-    /** A copy that has all rows is an earlier state of its shard. */
-    private boolean isComplete(ShardLocation location) throws IOException, InterruptedException {
-        LeaseRecord lease = leasesByLocation.get(location);
-        if (lease == null) return location.slot() < store.getLayout().getShardCount();
-        if (!ShardImporter.isImporting(lease)) return !Seals.isSealed(lease);
-        byte[] progress = store.readValue(location, lease, ImportProgress.createKey());
-        return progress != null && ImportProgress.decode(progress).phase() != ImportProgress.Phase.COPYING;
+    private static boolean isOwned(LeaseRecord lease) {
+        return !Seals.isSealed(lease) && !ShardImporter.isImporting(lease);
     }
 
-    private @Nullable ShardLocation findLatestCompleteCopy(int shard) throws IOException, InterruptedException {
-        ShardLocation latest = null;
-        for (ShardLocation location : leasesByLocation.keySet()) {
-            if (store.getLayout().getShardOfSlot(location.slot()) == shard
-                    && (latest == null || location.isAfter(latest))
-                    && isComplete(location)) latest = location;
+    private LeaseRecord getLease(ShardLocation location) {
+        return leasesByLocation.getOrDefault(location, LeaseRecord.INITIAL);
+    }
+
+    /** Returns null unless {@code location} has all rows of a state of its shard. */
+    private @Nullable Version readVersion(ShardLocation location) throws IOException, InterruptedException {
+        LeaseRecord lease = getLease(location);
+        boolean isMissing =
+                lease.epoch() == 0 && location.slot() >= store.getLayout().getShardCount();
+        if (isMissing || Seals.isDropped(lease)) return null;
+        if (!ShardImporter.isImporting(lease)) return Version.of(location.slot(), lease);
+        byte[] row = store.readValue(location, lease, ImportProgress.createKey());
+        if (row == null) return null;
+        ImportProgress progress = ImportProgress.decode(row);
+        return progress.phase() == ImportProgress.Phase.COPYING ? null : Version.of(progress.shard(), progress.lease());
+    }
+
+    /** Returns the slot with the latest state of the shard at {@code location}, which wins a tie, or null if none has a state. */
+    private @Nullable ShardLocation findLatestCopy(ShardLocation location) throws IOException, InterruptedException {
+        StoreLayout layout = store.getLayout();
+        Version latestVersion = readVersion(location);
+        boolean isComplete = latestVersion != null;
+        ShardLocation latest = isComplete ? location : null;
+        for (ShardLocation copy : leasesByLocation.keySet()) {
+            if (copy.equals(location) || layout.getShardOfSlot(copy.slot()) != layout.getShardOfSlot(location.slot()))
+                continue;
+            Version version = readVersion(copy);
+            if (version != null && version.isAfter(latestVersion)) {
+                latest = copy;
+                latestVersion = version;
+            }
         }
-        return latest;
+        // In a set that has lost nothing, a broker and a running move may have advanced since the leases were read.
+        boolean hasAdvanced = isComplete
+                && !location.equals(latest)
+                && !store.readLease(location).equals(getLease(location));
+        return hasAdvanced ? location : latest;
     }
 
     private void markDataLoss(ShardLocation location) throws IOException, InterruptedException {

@@ -42,20 +42,20 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
      */
     public void moveShard(ShardMove move, PageListener listener) throws IOException, InterruptedException {
         if (isSealed(move)) return;
-        ShardImporter importer = ShardImporter.open(
-                stream,
-                move.source(),
-                new Target(store, move.target().group()),
-                move.target().slot(),
-                randomIds.getAsLong());
-        do listener.onPageCopied();
-        while (importer.copyRows());
+        ShardImporter importer = copyRows(move, listener);
         for (int freezeCount = 0; freezeCount < MAX_FREEZE_COUNT; freezeCount++) {
             while (importer.applyCommits()) listener.onPageCopied();
             if (trySeal(move, importer)) return;
         }
         throw new IOException("brokers took " + move.source() + " back " + MAX_FREEZE_COUNT
                 + " times before it could be sealed; run the command nearer to the store");
+    }
+
+    /** Copies a source that no broker owns, because it is sealed or is itself a copy. Its lease must stay {@code lease}. */
+    void copyUnownedShard(ShardMove move, LeaseRecord lease) throws IOException, InterruptedException {
+        if (!copyRows(move, () -> {}).markComplete(lease))
+            throw new IOException("another process has changed " + move.source());
+        ShardImporter.releaseCommits(stream, move.source(), move.target().slot());
     }
 
     /** Drops the target, unless the source is sealed first. Returns whether it has dropped the target. */
@@ -97,6 +97,18 @@ public record ShardMover(SlotStore store, ShardStream stream, LongSupplier rando
 
     public boolean isSealed(ShardMove move) throws IOException, InterruptedException {
         return move.target().equals(Seals.findTarget(store.readLease(move.source())));
+    }
+
+    private ShardImporter copyRows(ShardMove move, PageListener listener) throws IOException, InterruptedException {
+        ShardImporter importer = ShardImporter.open(
+                stream,
+                move.source(),
+                new Target(store, move.target().group()),
+                move.target().slot(),
+                randomIds.getAsLong());
+        do listener.onPageCopied();
+        while (importer.copyRows());
+        return importer;
     }
 
     private boolean trySeal(ShardMove move, ShardImporter importer) throws IOException, InterruptedException {

@@ -27,6 +27,11 @@ public final class HandOver {
         return row.build();
     }
 
+    /** A copy of a sealed slot must not keep the row, which a reader of its commits could take for another hand-over. */
+    static void deleteRow(Mutations.Builder mutations) {
+        mutations.delete(KEY);
+    }
+
     /** Returns the position from which to follow the shard, or null if {@code commit} is not a hand-over. */
     public static @Nullable StreamPosition findPosition(WriteOperation.Commit commit) throws IOException {
         byte[] encoded = commit.mutations().getEncoded();

@@ -183,8 +183,10 @@ public final class ShardImporter {
     }
 
     private void commit(Mutations mutations, LeaseRecord sourceLease) throws IOException, InterruptedException {
-        // The time of a dropped slot would expire every row of the target.
-        if (Seals.isSealed(sourceLease)) throw new IOException("another process has sealed " + location);
+        // The time of a dropped slot would expire every row of the target, and the target of a seal is finished.
+        ShardLocation sealTarget = Seals.findTarget(sourceLease);
+        if (Seals.isDropped(sourceLease) || (sealTarget != null && sealTarget.slot() == targetShard))
+            throw new IOException("another process has sealed " + location);
         long sequence = targetLease.lastSequence() + 1;
         var commit = new WriteOperation.Commit(
                 targetShard, owner, epoch, sequence, sourceLease.shardTimeMillis(), mutations);
@@ -216,6 +218,7 @@ public final class ShardImporter {
     private static Mutations encodeRow(ImportProgress progress) throws IOException {
         var row = new Mutations.Builder();
         row.put(ImportProgress.createKey(), progress.encode(), Mutations.NEVER_EXPIRES);
+        if (Seals.isSealed(progress.lease())) HandOver.deleteRow(row);
         return row.build();
     }
 

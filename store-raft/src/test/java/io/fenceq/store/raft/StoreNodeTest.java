@@ -24,6 +24,7 @@ import io.fenceq.store.ReplicaStatus;
 import io.fenceq.store.Store;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.WriteResult;
+import io.fenceq.store.raft.client.RaftShardStream;
 import io.fenceq.store.raft.client.RaftStoreClient;
 import io.fenceq.store.raft.client.RaftStoreExporter;
 import io.fenceq.store.raft.client.StoreAdmin;
@@ -34,6 +35,7 @@ import io.fenceq.store.raft.consensus.ConsensusProto.VoteRecord;
 import io.fenceq.store.raft.consensus.disk.Disk;
 import io.fenceq.store.raft.consensus.log.TestFiles;
 import io.fenceq.store.raft.consensus.recovery.Generations;
+import io.fenceq.store.raft.rpc.Messages;
 import io.fenceq.store.raft.rpc.NodeStatus;
 import io.fenceq.store.testing.BlockingStore;
 import io.fenceq.transport.LoopbackPorts;
@@ -50,6 +52,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
@@ -397,14 +402,27 @@ class StoreNodeTest {
             cluster.clientLoop.execute(() -> store.write(0, List.of(acquisition), results::complete));
             assertEquals(List.of(WriteResult.UNKNOWN), results.join());
             assertFalse(cluster.clientLoop.submit(store::isWritable).get());
+            FutureTask<String> backupRead = new FutureTask<>(() -> readOwnerFromStream(cluster, "backup"));
+            new Thread(backupRead).start();
+            assertEquals("recovery", readOwnerFromStream(cluster, Messages.RECOVERY_CLIENT_NAME));
+            assertThrows(TimeoutException.class, () -> backupRead.get(1, TimeUnit.SECONDS));
 
             for (String address : cluster.getAddresses()) admin.setRecoveryLock(address, false, TIMEOUT);
+            assertEquals("recovery", backupRead.get());
             assertInstanceOf(
                     WriteResult.Acquired.class, new BlockingStore(store, cluster.clientLoop).write(acquisition));
             BlockingStore.retryUntil(
                     () -> CompletableFuture.supplyAsync(store::isWritable, cluster.clientLoop)
                             .join(),
                     isWritable -> isWritable);
+        }
+    }
+
+    private static String readOwnerFromStream(StoreCluster cluster, String clientName) throws Exception {
+        try (var stream = RaftShardStream.connect(TransportSecurity.PLAINTEXT, cluster.getAddresses(), clientName)) {
+            return stream.readRows(stream.getLayout().getLocation(SHARD), new byte[0], 0)
+                    .lease()
+                    .ownerName();
         }
     }
 

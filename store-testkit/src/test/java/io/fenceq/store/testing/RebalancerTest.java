@@ -2,14 +2,17 @@ package io.fenceq.store.testing;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.fenceq.store.DataLossMarker;
 import io.fenceq.store.LayoutRow;
 import io.fenceq.store.LeaseRecord;
+import io.fenceq.store.Mutations;
 import io.fenceq.store.Seals;
 import io.fenceq.store.ShardLocation;
+import io.fenceq.store.ShardMove;
 import io.fenceq.store.StoreLayout;
 import io.fenceq.store.WriteOperation;
 import io.fenceq.store.memory.InMemoryShardStream;
@@ -43,6 +46,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class RebalancerTest implements Rebalancer.Host {
     private static final int SET_COUNT = 3;
     private static final long MARKER_EPOCH = 1 << 20;
+    private static final String MARKER_KEY = HexFormat.of().formatHex(DataLossMarker.createKey());
+    private static final ShardMove MOVE = new ShardMove(new ShardLocation(1, 1), new ShardLocation(2, 1 + SET_COUNT));
+    private static final int PROBE_CALL_COUNT = 8 * SET_COUNT;
 
     private final Map<Integer, Set<Map<String, String>>> earlierStatesByShard = new HashMap<>();
     private final List<StoreLayout> plans = new ArrayList<>();
@@ -125,10 +131,86 @@ final class RebalancerTest implements Rebalancer.Host {
         assertFalse(result.emptiedShards().contains(lostShard), result::toString);
         ShardLocation location = result.layout().getLocation(lostShard);
         assertFalse(expectedRowsByShard.get(lostShard).isEmpty());
-        assertEquals(expectedRowsByShard.get(lostShard), describeRows(location));
-        assertTrue(DataLossMarker.isLastWrite(store.readLease(location)));
-        assertEquals(MARKER_EPOCH, store.readLease(location).epoch());
+        assertEquals(expectedRowsByShard.get(lostShard), describeMarkedRows(location));
         assertTrue(Seals.isDropped(store.readLease(new ShardLocation(1, lostShard))));
+    }
+
+    /** The target returns to each of its earlier states: no copy, a partial one, and complete ones that lack later commits. */
+    @Test
+    void repairKeepsTheRowsOfASealedSource() throws Exception {
+        for (int keptCount = 0; keptCount < moveShardWithCommits(); keptCount++) {
+            Map<String, String> expectedRows = describeRows(MOVE.target());
+            store.rollBackGroup(MOVE.target().group(), keptCount);
+            assertRepairKeepsRows(expectedRows);
+        }
+    }
+
+    @Test
+    void repairKeepsTheRowsOfACopyThatIsLaterThanItsSource() throws Exception {
+        for (int keptCount : List.of(0, 100)) {
+            moveShardWithCommits();
+            store.rollBackGroup(MOVE.source().group(), keptCount);
+            assertRepairKeepsRows(describeRows(MOVE.target()));
+        }
+    }
+
+    @Test
+    void repairKeepsTheRowsOfASealedSourceAfterAnInterruptionAtAnyCall() throws Exception {
+        for (int callCount = 0; ; callCount += 3) {
+            moveShardWithCommits();
+            Map<String, String> expectedRows = describeRows(MOVE.target());
+            store.rollBackGroup(MOVE.target().group(), 0);
+            // The calls before the first read of rows only probe leases.
+            var remainingCalls = new AtomicInteger(PROBE_CALL_COUNT + callCount);
+            store.setInterceptor(() -> {
+                if (remainingCalls.decrementAndGet() < 0) throw new InterruptedException();
+            });
+            try {
+                new LayoutRepair(createMover(), 8, MARKER_EPOCH).repairLayout();
+                assertTrue(callCount > 0);
+                return;
+            } catch (InterruptedException e) {
+                store.setInterceptor(() -> {});
+                assertRepairKeepsRows(expectedRows);
+            }
+        }
+    }
+
+    @Test
+    void repairLeavesAFinishedCopyThatNoBrokerHasUsed() throws Exception {
+        moveShardWithCommits();
+        Map<String, String> expectedRows = describeRows(MOVE.target());
+
+        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+
+        assertEquals(MOVE.target(), result.layout().getLocation(1));
+        assertEquals(expectedRows, describeRows(MOVE.target()));
+    }
+
+    /** Runs {@link #MOVE} up to its seal in a new store, and returns the number of log entries at the target. */
+    private int moveShardWithCommits() throws IOException, InterruptedException {
+        store = new InMemoryShardStream(1, SET_COUNT, SET_COUNT);
+        operations = new RandomOperations(1, 1);
+        for (int count = 0; count < 200; count++) writeShard(1);
+        store.setInterceptor(() -> {
+            if (!Seals.isSealed(store.getCopy(MOVE.source()).getLease())) writeShard(1);
+        });
+        createMover().moveShard(MOVE, () -> {});
+        store.setInterceptor(() -> {});
+        return store.countEntries(MOVE.target().group());
+    }
+
+    private void assertRepairKeepsRows(Map<String, String> expectedRows) throws IOException, InterruptedException {
+        LayoutRepair.Result result = new LayoutRepair(createMover(), 9, MARKER_EPOCH).repairLayout();
+
+        assertEquals(List.of(), result.emptiedShards());
+        assertFalse(expectedRows.isEmpty());
+        // A target with the latest state stays, and the recovery of its own set marks it.
+        ShardLocation location = result.layout().getLocation(1);
+        assertEquals(
+                expectedRows, location.equals(MOVE.target()) ? describeRows(location) : describeMarkedRows(location));
+        assertTrue(Seals.isDropped(store.readLease(MOVE.source()))
+                || store.readLease(MOVE.source()).epoch() == 0);
     }
 
     /** A command stops at a random call, and then random sets return to random earlier states. */
@@ -164,6 +246,14 @@ final class RebalancerTest implements Rebalancer.Host {
         Set<Integer> lostGroups = new HashSet<>(List.of(random.nextInt(SET_COUNT), random.nextInt(SET_COUNT)));
         for (int group : lostGroups) store.rollBackGroup(group, random.nextInt(store.countEntries(group) + 1));
 
+        Set<ShardLocation> sealedSources = new HashSet<>();
+        for (StoreLayout plan : plans) {
+            for (ShardMove move : plan.moves()) {
+                LeaseRecord lease = store.getCopy(move.source()).getLease();
+                if (Seals.isSealed(lease) && !Seals.isDropped(lease)) sealedSources.add(move.source());
+            }
+        }
+
         // A client starts with the latest layout that any set has.
         List<StoreLayout> copies = new ArrayList<>(List.of(store.getLayout()));
         for (int index = 0; index < SET_COUNT; index++)
@@ -181,10 +271,16 @@ final class RebalancerTest implements Rebalancer.Host {
             if (wereUsed.get(shard) && !lostGroups.contains(locations.get(shard).group()))
                 assertEquals(locations.get(shard), location);
             if (result.emptiedShards().contains(shard)) {
-                assertEquals(MARKER_EPOCH, store.getCopy(location).getLease().epoch());
+                assertEquals(Map.of(), describeMarkedRows(location));
+                // A set that has left the store is not read.
+                for (ShardLocation source : sealedSources)
+                    assertFalse(
+                            layout.getShardOfSlot(source.slot()) == shard && layout.hasGroup(source.group()),
+                            source::toString);
             } else if (!lostGroups.contains(location.group())) {
                 assertEquals(states.get(shard), rows);
             } else {
+                rows.remove(MARKER_KEY);
                 assertTrue(rows.isEmpty() || earlierStatesByShard.get(shard).contains(rows), "a partial copy serves");
             }
         }
@@ -215,16 +311,40 @@ final class RebalancerTest implements Rebalancer.Host {
         store.write(
                 ShardImporter.isImporting(lease)
                         ? new WriteOperation.AcquireLease(shard, 3, lease.epoch(), "broker", 0)
-                        : operations.createWrite(shard, lease));
+                        : removeMarkerRow(operations.createWrite(shard, lease)));
         earlierStatesByShard
                 .computeIfAbsent(shard, unused -> new HashSet<>())
                 .add(describeRows(store.locateShard(shard)));
     }
 
+    /** Random keys include that of the data-loss marker, which no broker writes. */
+    private static WriteOperation removeMarkerRow(WriteOperation operation) {
+        if (!(operation instanceof WriteOperation.Commit commit)) return operation;
+        var mutations = new Mutations.Builder();
+        commit.mutations().forEach(mutations);
+        mutations.delete(DataLossMarker.createKey());
+        return new WriteOperation.Commit(
+                commit.shard(),
+                commit.owner(),
+                commit.epoch(),
+                commit.sequence(),
+                commit.shardTimeMillis(),
+                mutations.build());
+    }
+
     private Map<String, String> describeRows(ShardLocation location) {
         Map<String, String> rows = store.getCopy(location).describeRows();
         rows.remove(HexFormat.of().formatHex(ImportProgress.createKey()));
-        rows.remove(HexFormat.of().formatHex(DataLossMarker.createKey()));
+        return rows;
+    }
+
+    /** Asserts that the last write is a data-loss marker, and returns the other rows. */
+    private Map<String, String> describeMarkedRows(ShardLocation location) {
+        LeaseRecord lease = store.getCopy(location).getLease();
+        assertTrue(DataLossMarker.isLastWrite(lease), lease::toString);
+        assertEquals(MARKER_EPOCH, lease.epoch());
+        Map<String, String> rows = describeRows(location);
+        assertNotNull(rows.remove(MARKER_KEY));
         return rows;
     }
 

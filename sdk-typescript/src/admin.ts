@@ -4,7 +4,7 @@ import { convertArguments, FenceqError } from "./errors.js";
 import { createProblem, type KeyHistoryEntry } from "./protocol.js";
 import type { DeepPartial, OrderingKey, Queue, QueueSettings, RepairAction, RepairResult } from "./protocol.js";
 import type { RateLimit, RepairTasksRequest, SuccessorAction, TaskPayload, TaskState, TaskStatus } from "./protocol.js";
-import type { RepairTaskRequest } from "./protocol.js";
+import type { Group, RepairTaskRequest, UpdateGroupRequest } from "./protocol.js";
 import { toEpochMillis } from "./task-request.js";
 
 /**
@@ -37,6 +37,15 @@ export class FenceqAdmin {
   async *listQueues(prefix = ""): AsyncGenerator<Queue> {
     const pages = readPages((pageToken) => this.#client.call("listQueues", { prefix, pageToken }));
     for await (const page of pages) yield* page.queues;
+  }
+
+  getGroup(group: string): Promise<Group> {
+    return this.#client.call("getGroup", { group });
+  }
+
+  /** Changes the settings of an ordering group that are present in `settings`. */
+  updateGroup(group: string, settings: Omit<UpdateGroupRequest, "group" | "requestId">): Promise<Group> {
+    return this.#client.call("updateGroup", { ...settings, group });
   }
 
   /** Creates a rate limit or changes its rate. It holds for all queues together whose `rateLimit` names it. */

@@ -75,7 +75,8 @@ export class Producer {
     return new Promise((resolve, reject) => {
       const { request, byteCount } = convertArguments(() => copyRequest(operation, fields));
       const queueChange = request.createQueue ?? request.updateQueue ?? request.deleteQueue;
-      const change = queueChange ?? request.updateOrderingKey ?? request.setRateLimit ?? request.deleteRateLimit;
+      const limitChange = request.setRateLimit ?? request.deleteRateLimit;
+      const change = queueChange ?? request.updateGroup ?? request.updateOrderingKey ?? limitChange;
       const shortening = request.extendLease?.allowShortening ? request.extendLease : undefined;
       const identified = change ?? request.leaseTasks ?? shortening;
       if (identified) identified.requestId ||= randomUUID();

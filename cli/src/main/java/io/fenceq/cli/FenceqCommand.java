@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceq.cli.api.ClientPreloader;
+import io.fenceq.cli.api.GroupCommand;
 import io.fenceq.cli.api.KeyCommand;
 import io.fenceq.cli.api.QueueCommand;
 import io.fenceq.cli.api.RateLimitCommand;
@@ -45,6 +46,7 @@ public final class FenceqCommand {
             QueueCommand.class,
             TaskCommand.class,
             KeyCommand.class,
+            GroupCommand.class,
             RateLimitCommand.class,
             ClusterCommand.class,
             BrokerCommand.class,
@@ -91,7 +93,7 @@ public final class FenceqCommand {
     }
 
     private static boolean isApiCommand(String commandLine) {
-        return Stream.of("search", "queue", "task", "key", "rate-limit", "cluster status")
+        return Stream.of("search", "queue", "task", "key", "group", "rate-limit", "cluster status")
                 .anyMatch(commandLine::startsWith);
     }
 

@@ -5,9 +5,11 @@ import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.DeleteQueueRequest;
 import io.fenceq.protocol.v1.DeleteRateLimitRequest;
 import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GetGroupRequest;
 import io.fenceq.protocol.v1.GetOrderingKeyRequest;
 import io.fenceq.protocol.v1.GetRateLimitRequest;
 import io.fenceq.protocol.v1.GetTaskPayloadRequest;
+import io.fenceq.protocol.v1.Group;
 import io.fenceq.protocol.v1.KeyHistoryEntry;
 import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.ListKeyHistoryResponse;
@@ -33,6 +35,7 @@ import io.fenceq.protocol.v1.SuccessorAction;
 import io.fenceq.protocol.v1.TaskPayload;
 import io.fenceq.protocol.v1.TaskState;
 import io.fenceq.protocol.v1.TaskStatus;
+import io.fenceq.protocol.v1.UpdateGroupRequest;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
 import java.time.Instant;
@@ -80,6 +83,18 @@ public final class FenceqAdmin {
                                 .getListQueues(),
                         ListQueuesResponse::getNextPageToken)
                 .flatMap(page -> page.getQueuesList().stream());
+    }
+
+    public Group getGroup(String group) {
+        return caller.apply(Request.newBuilder()
+                        .setGetGroup(GetGroupRequest.newBuilder().setGroup(group)))
+                .getGetGroup();
+    }
+
+    /** Changes the settings of an ordering group that are present in {@code update}. */
+    @CanIgnoreReturnValue
+    public Group updateGroup(UpdateGroupRequest update) {
+        return caller.apply(Request.newBuilder().setUpdateGroup(update)).getUpdateGroup();
     }
 
     /** Creates a rate limit or changes its rate. It holds for all queues together whose {@code rateLimit} names it. */

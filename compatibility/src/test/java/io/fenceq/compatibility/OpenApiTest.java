@@ -90,6 +90,8 @@ class OpenApiTest {
 
         callOperation("getTask", "{" + keyed + ", 'taskKey': 'text'}");
         callOperation("getTaskPayload", "{" + keyed + ", 'taskKey': 'text', 'reason': 'review'}");
+        callOperation("getGroup", "{'group': 'g'}");
+        callOperation("updateGroup", "{'group': 'g'}");
         callOperation("getPermissions", "{}");
         callOperation("listBacklogs", "{'sortBy': 'blockedTasks'}");
         callOperation("listTasks", "{'queue': 'q', 'state': 'blocked', 'pageSize': 1}");

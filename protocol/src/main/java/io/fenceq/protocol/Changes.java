@@ -5,14 +5,19 @@ import io.fenceq.protocol.v1.RequestOrBuilder;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
-/** The requests that create, update or delete a queue or rate limit, or pause an ordering key. Each applies once per request ID. */
+/** The requests that create, update or delete a queue, group or rate limit, or pause an ordering key. Each applies once per request ID. */
 public final class Changes {
     private Changes() {}
 
     public static boolean isChange(RequestOrBuilder request) {
         return switch (request.getOperationCase()) {
-            case CREATE_QUEUE, UPDATE_QUEUE, DELETE_QUEUE, UPDATE_ORDERING_KEY, SET_RATE_LIMIT, DELETE_RATE_LIMIT ->
-                true;
+            case CREATE_QUEUE,
+                    UPDATE_QUEUE,
+                    DELETE_QUEUE,
+                    UPDATE_GROUP,
+                    UPDATE_ORDERING_KEY,
+                    SET_RATE_LIMIT,
+                    DELETE_RATE_LIMIT -> true;
             default -> false;
         };
     }
@@ -24,6 +29,7 @@ public final class Changes {
             case UPDATE_QUEUE -> request.getUpdateQueue().getRequestId();
             case DELETE_QUEUE -> request.getDeleteQueue().getRequestId();
             case UPDATE_ORDERING_KEY -> request.getUpdateOrderingKey().getRequestId();
+            case UPDATE_GROUP -> request.getUpdateGroup().getRequestId();
             case SET_RATE_LIMIT -> request.getSetRateLimit().getRequestId();
             case DELETE_RATE_LIMIT -> request.getDeleteRateLimit().getRequestId();
             default -> "";
@@ -43,6 +49,7 @@ public final class Changes {
             case CREATE_QUEUE -> builder.getCreateQueueBuilder().setRequestId(requestId);
             case UPDATE_QUEUE -> builder.getUpdateQueueBuilder().setRequestId(requestId);
             case DELETE_QUEUE -> builder.getDeleteQueueBuilder().setRequestId(requestId);
+            case UPDATE_GROUP -> builder.getUpdateGroupBuilder().setRequestId(requestId);
             case SET_RATE_LIMIT -> builder.getSetRateLimitBuilder().setRequestId(requestId);
             case DELETE_RATE_LIMIT -> builder.getDeleteRateLimitBuilder().setRequestId(requestId);
             default -> builder.getUpdateOrderingKeyBuilder().setRequestId(requestId);

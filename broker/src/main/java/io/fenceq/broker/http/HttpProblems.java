@@ -71,7 +71,7 @@ public final class HttpProblems {
             case PAYLOAD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
             case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
-            case QUEUE_NOT_FOUND, TASK_NOT_FOUND, RATE_LIMIT_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case QUEUE_NOT_FOUND, GROUP_NOT_FOUND, TASK_NOT_FOUND, RATE_LIMIT_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case TASK_KEY_CONFLICT,
                     TASK_STATE_CONFLICT,
                     QUEUE_CONFLICT,

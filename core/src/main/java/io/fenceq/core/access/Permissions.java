@@ -105,6 +105,14 @@ public final class Permissions {
                         request.getUpdateQueue().getQueue(),
                         request.getUpdateQueue().getSettings(),
                         request.getUpdateQueue().getLabelsMap());
+            case GET_GROUP ->
+                findReachProblem(principal, "group", request.getGetGroup().getGroup());
+            case UPDATE_GROUP ->
+                findNameProblem(
+                        principal,
+                        Action.ADMINISTER,
+                        "group",
+                        request.getUpdateGroup().getGroup());
             case SET_RATE_LIMIT ->
                 findRateLimitProblem(
                         principal, Action.ADMINISTER, request.getSetRateLimit().getRateLimit());
@@ -147,8 +155,7 @@ public final class Permissions {
     }
 
     public static @Nullable Problem findProblem(Principal principal, Action action, String selector) {
-        Problem problem = findActionProblem(principal, action);
-        return problem != null ? problem : findReachProblem(principal, "queue", selector);
+        return findNameProblem(principal, action, "queue", selector);
     }
 
     public static boolean mayProduce(Principal principal, String queue) {
@@ -288,8 +295,12 @@ public final class Permissions {
     }
 
     private static @Nullable Problem findRateLimitProblem(Principal principal, Action action, String name) {
+        return findNameProblem(principal, action, "rateLimit", name);
+    }
+
+    private static @Nullable Problem findNameProblem(Principal principal, Action action, String field, String name) {
         Problem problem = findActionProblem(principal, action);
-        return problem != null ? problem : findReachProblem(principal, "rateLimit", name);
+        return problem != null ? problem : findReachProblem(principal, field, name);
     }
 
     private static @Nullable Problem findActionProblem(Principal principal, Action action) {

@@ -16,6 +16,7 @@ import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.dispatch.Polls;
 import io.fenceq.core.gateway.dispatch.WorkerPools;
 import io.fenceq.core.gateway.request.ClusterRequests;
+import io.fenceq.core.gateway.request.GroupRequests;
 import io.fenceq.core.gateway.request.PayloadRequests;
 import io.fenceq.core.gateway.request.QueueRequests;
 import io.fenceq.core.gateway.request.RequestValidator;
@@ -60,6 +61,7 @@ public final class Gateway implements Role {
     final QueueShares queueShares;
     private final UnaryRefusalPacer refusalPacer;
     private final QueueRequests queueRequests;
+    private final GroupRequests groupRequests;
     final TaskRequests taskRequests;
     private final PayloadRequests payloadRequests;
     private final TaskListings taskListings;
@@ -100,6 +102,7 @@ public final class Gateway implements Role {
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());
 
         queueRequests = new QueueRequests(router, directory);
+        groupRequests = new GroupRequests(router);
         taskRequests = new TaskRequests(router, directory, validator);
         payloadRequests = new PayloadRequests(taskRequests);
         taskListings = new TaskListings(router, directory, taskRequests);
@@ -277,6 +280,8 @@ public final class Gateway implements Role {
             case LIST_QUEUES -> queueRequests.listQueues(call, request);
             case SET_RATE_LIMIT, GET_RATE_LIMIT, DELETE_RATE_LIMIT, LIST_RATE_LIMITS ->
                 queueRequests.routeToCatalog(call, request);
+            case GET_GROUP -> groupRequests.getGroup(call, request);
+            case UPDATE_GROUP -> groupRequests.updateGroup(call, request);
             case GET_TASK_PAYLOAD -> payloadRequests.getTaskPayload(call, request);
             case GET_PERMISSIONS ->
                 call.reply(Response.newBuilder().setGetPermissions(Permissions.describePermissions(call.principal)));

@@ -201,7 +201,7 @@ public final class QueueRequests {
         router.send(call, createCatalogRequest(call, request), response -> call.reply(response.getResponse()));
     }
 
-    private static ShardRequest.Builder createCatalogRequest(Call call, Request request) {
+    static ShardRequest.Builder createCatalogRequest(Call call, Request request) {
         ShardRequest.Builder subrequest = Changes.isChange(request)
                 ? ChangeIds.createRequest(call, request)
                 : ShardRequest.newBuilder().setRequest(request);

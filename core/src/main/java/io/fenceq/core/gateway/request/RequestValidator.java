@@ -49,6 +49,7 @@ import io.fenceq.protocol.v1.RepairTasksRequest;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Subscription;
 import io.fenceq.protocol.v1.SuccessorAction;
+import io.fenceq.protocol.v1.UpdateGroupRequest;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +186,8 @@ public final class RequestValidator {
                 checkNameRange(listing.getPrefix(), listing.getPageToken());
                 checkPageSize(listing.hasPageSize(), listing.getPageSize());
             }
+            case GET_GROUP -> checkName("group", request.getGetGroup().getGroup());
+            case UPDATE_GROUP -> checkGroupUpdate(request.getUpdateGroup());
             case SET_RATE_LIMIT -> {
                 checkName("rateLimit", request.getSetRateLimit().getRateLimit());
                 checkRate(request.getSetRateLimit().getMaxDispatchPerSecond());
@@ -324,6 +327,10 @@ public final class RequestValidator {
         }
         if (settings.getMaxDispatchPerSecond() != 0) checkRate(settings.getMaxDispatchPerSecond());
         if (!settings.getRateLimit().isEmpty()) checkName("rateLimit", settings.getRateLimit());
+    }
+
+    private static void checkGroupUpdate(UpdateGroupRequest update) {
+        checkName("group", update.getGroup());
     }
 
     private static void checkBacklogListing(ListBacklogsRequest listing) {

@@ -6,6 +6,7 @@ import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.catalog.CatalogOperation;
 import io.fenceq.core.shard.catalog.GroupAccessOperation;
+import io.fenceq.core.shard.catalog.GroupOperation;
 import io.fenceq.core.shard.catalog.LabelMigrationOperation;
 import io.fenceq.core.shard.catalog.PermitOperation;
 import io.fenceq.core.shard.catalog.RateLimitOperation;
@@ -40,6 +41,7 @@ public final class RequestOperations {
             case GET_ORDERING_KEY, UPDATE_ORDERING_KEY -> new OrderingKeyOperation(shard, call);
             case SET_RATE_LIMIT, GET_RATE_LIMIT, DELETE_RATE_LIMIT, LIST_RATE_LIMITS ->
                 new RateLimitOperation(shard, call);
+            case GET_GROUP, UPDATE_GROUP -> new GroupOperation(shard, call);
             default -> new CatalogOperation(shard, call);
         };
     }

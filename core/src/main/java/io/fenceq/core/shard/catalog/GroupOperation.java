@@ -1,0 +1,44 @@
+package io.fenceq.core.shard.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.call.ShardCall;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.ChangeRecord;
+import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.core.shard.RequestOperation;
+import io.fenceq.core.shard.Shard;
+import io.fenceq.core.shard.row.ChangeRow;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.Request;
+
+/** Reads or changes the catalog's row of an ordering group. The answer is the resulting row. */
+public final class GroupOperation extends RequestOperation {
+    public GroupOperation(Shard shard, ShardCall call) {
+        super(shard, call);
+    }
+
+    @Override
+    public void run() {
+        Request clientRequest = request.getRequest();
+        String name = clientRequest.hasGetGroup()
+                ? clientRequest.getGetGroup().getGroup()
+                : clientRequest.getUpdateGroup().getGroup();
+        ChangeRow change = requireOwnChange();
+        var row = requireMessage(RowKeys.forName(RowKeys.GROUP_NAME, name), GroupRecord.parser());
+        if (isWaiting()) return;
+        if (change != null && change.getOutcome() == null) {
+            GroupRecord previous = row.getValue();
+            recordChange(change, ChangeRecord.newBuilder().setQueueId(previous == null ? 0 : previous.getGroupId()));
+        }
+        GroupRecord group = row.getValue();
+        // A copy of a change does not apply to a later group of the same name.
+        if (group == null
+                || (change != null && requireNonNull(change.getOutcome()).getQueueId() != group.getGroupId())) {
+            failAfterCommit(ErrorCode.GROUP_NOT_FOUND, "group=" + name + " does not exist");
+        } else {
+            replyAfterCommit(ShardResponse.newBuilder().setGroup(group));
+        }
+    }
+}

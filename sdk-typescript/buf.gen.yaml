@@ -14,6 +14,9 @@ managed:
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.CallOrder.history_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.BrokerIdentity.incarnation }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.GetTaskRequest.content_digest }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.EnqueueTaskRequest.call_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Predecessor.call_id }
+    - { field_option: jstype, value: JS_STRING, field: fenceq.v1.Predecessor.content_digest }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.LeaseNotice.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.LeasedTask.task_id }
     - { field_option: jstype, value: JS_STRING, field: fenceq.v1.EnqueueTaskResponse.task_id }

@@ -70,6 +70,8 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
     runAt: 0,
     deduplication: undefined,
     useSharedDelay: false,
+    after: undefined,
+    callId: "0",
   };
   try {
     const { orderingKey } = request;

@@ -76,9 +76,12 @@ class EncodedRequestTest {
         }
 
         assertTrue(recognizedRequests.size() > 5_000, "recognizedCount=" + recognizedRequests.size());
+        assertTrue(recognizedRequests.stream()
+                .anyMatch(encoded ->
+                        encoded.toMessage().getEnqueueTask().getAfter().getCallId() != 0));
         for (EncodedRequest encoded : recognizedRequests) {
             Request request = encoded.toMessage();
-            assertEquals(request.getSerializedSize(), encoded.length);
+            assertEquals(request.getSerializedSize(), encoded.length, request::toString);
             assertEquals(HeapSizes.estimateRequest(request), encoded.estimateHeapBytes());
             assertEquals(request.hasCallOrder() ? request.getCallOrder() : null, encoded.getCallOrder());
             assertEquals(request.getId(), encoded.getId());
@@ -88,6 +91,7 @@ class EncodedRequestTest {
             if (!"q".equals(encoded.getQueue())) continue;
             assertNull(validator.findProblem(request));
             EnqueueTaskRequest task = request.getEnqueueTask();
+            assertEquals("", task.getAfter().getQueue());
             String key = task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey();
             assertEquals(Partitioning.getPartition(key, 1_000), encoded.getPartition(1_000));
         }
@@ -225,6 +229,13 @@ class EncodedRequestTest {
                         index > 0;
                         index--) task.putHeaders("name-" + index, keys.get(random.nextInt(4)));
                 if (random.nextInt(200) == 0) task.putHeaders("large", "v".repeat(RequestValidator.MAX_HEADER_BYTES));
+                if (random.nextInt(4) == 0) task.setCallId(random.nextLong());
+                if (random.nextInt(4) == 0) {
+                    var predecessor = task.getAfterBuilder().setTaskKey(keys.get(random.nextInt(keys.size())));
+                    if (random.nextBoolean()) predecessor.setContentDigest(random.nextLong());
+                    if (random.nextBoolean()) predecessor.setCallId(random.nextLong());
+                    if (random.nextInt(4) == 0) predecessor.setQueue("other");
+                }
                 if (random.nextInt(10) == 0) task.clearPayload();
                 if (random.nextInt(10) == 0) task.setDelayMillis(-1);
             }

@@ -59,4 +59,14 @@ public final class Enqueues {
         int hash = firstTaskKey.hashCode() * 0x9e3779b9;
         return (hash >>> 16) % SAMPLE_INTERVAL == 0;
     }
+
+    /** Returns the queue of the predecessor of {@code task}, which is the task's own unless it names another. */
+    public static String getPredecessorQueue(EnqueueTaskRequest task) {
+        String queue = task.getAfter().getQueue();
+        return queue.isEmpty() ? task.getQueue() : queue;
+    }
+
+    public static boolean hasPredecessorInOtherQueue(EnqueueTaskRequest task) {
+        return task.hasAfter() && !getPredecessorQueue(task).equals(task.getQueue());
+    }
 }

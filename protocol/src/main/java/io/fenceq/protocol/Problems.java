@@ -23,8 +23,10 @@ public final class Problems {
     private Problems() {}
 
     public static Problem create(ErrorCode code, String detail) {
-        boolean isRetryable =
-                code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN;
+        boolean isRetryable = code == ErrorCode.OVERLOADED
+                || code == ErrorCode.UNAVAILABLE
+                || code == ErrorCode.OUTCOME_UNKNOWN
+                || code == ErrorCode.PREDECESSOR_MISSING;
         return Problem.newBuilder()
                 .setCode(code)
                 .setRetryable(isRetryable)

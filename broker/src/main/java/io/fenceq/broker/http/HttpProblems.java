@@ -74,6 +74,7 @@ public final class HttpProblems {
             case QUEUE_NOT_FOUND, GROUP_NOT_FOUND, TASK_NOT_FOUND, RATE_LIMIT_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case TASK_KEY_CONFLICT,
                     TASK_STATE_CONFLICT,
+                    PREDECESSOR_MISSING,
                     QUEUE_CONFLICT,
                     RATE_LIMIT_IN_USE,
                     STALE_ATTEMPT,

@@ -163,6 +163,17 @@ public final class TaskCommand {
         @Nullable
         Instant scheduleAt;
 
+        @Option(
+                names = "--after",
+                paramLabel = "TASK_KEY",
+                description = "Enqueue only once this task of the same ordering key is committed.")
+        @Nullable
+        String predecessorTaskKey;
+
+        @Option(names = "--after-queue", paramLabel = "QUEUE", description = "The queue of --after, if it is another.")
+        @Nullable
+        String predecessorQueue;
+
         @Mixin
         ContentOptions content = new ContentOptions();
 
@@ -177,6 +188,8 @@ public final class TaskCommand {
                     .setRunAt(runAt.toEpochMilli());
             if (orderingKey != null) task.setOrderingKey(orderingKey);
             if (scheduleAt != null) task.setScheduleAt(scheduleAt.toEpochMilli());
+            if (predecessorTaskKey != null) task.getAfterBuilder().setTaskKey(predecessorTaskKey);
+            if (predecessorQueue != null) task.getAfterBuilder().setQueue(predecessorQueue);
             EnqueueTaskResponse result =
                     sendRequest(Request.newBuilder().setEnqueueTask(task)).getEnqueueTask();
             return printResult(

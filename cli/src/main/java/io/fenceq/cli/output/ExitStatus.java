@@ -28,6 +28,7 @@ public enum ExitStatus {
             case TASK_KEY_CONFLICT,
                     QUEUE_CONFLICT,
                     TASK_STATE_CONFLICT,
+                    PREDECESSOR_MISSING,
                     RATE_LIMIT_IN_USE,
                     STALE_ATTEMPT,
                     STALE_EPOCH -> CONFLICT;

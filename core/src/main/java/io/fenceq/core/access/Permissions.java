@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import io.fenceq.core.common.Selectors;
 import io.fenceq.core.proto.Caller;
 import io.fenceq.protocol.Changes;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.CreateQueueRequest;
@@ -49,8 +50,7 @@ public final class Permissions {
     public static @Nullable Problem findProblem(Principal principal, Request request) {
         if (principal.isAnonymous()) return null;
         return switch (request.getOperationCase()) {
-            case ENQUEUE_TASK ->
-                findProblem(principal, Action.PRODUCE, request.getEnqueueTask().getQueue());
+            case ENQUEUE_TASK -> findTaskProblem(principal, request.getEnqueueTask());
             case ENQUEUE_TASKS ->
                 findBatchProblem(principal, request.getEnqueueTasks().getTasksList());
             case LEASE_TASKS ->
@@ -243,9 +243,17 @@ public final class Permissions {
                         principal, Action.PRODUCE, completion.getNextStep().getQueue());
     }
 
+    /** The answer shows whether the predecessor exists, as a duplicate enqueue of it would. */
+    private static @Nullable Problem findTaskProblem(Principal principal, EnqueueTaskRequest task) {
+        Problem problem = findProblem(principal, Action.PRODUCE, task.getQueue());
+        return problem != null || !task.hasAfter()
+                ? problem
+                : findProblem(principal, Action.PRODUCE, Enqueues.getPredecessorQueue(task));
+    }
+
     private static @Nullable Problem findBatchProblem(Principal principal, List<EnqueueTaskRequest> tasks) {
         for (EnqueueTaskRequest task : tasks) {
-            Problem problem = findProblem(principal, Action.PRODUCE, task.getQueue());
+            Problem problem = findTaskProblem(principal, task);
             if (problem != null) return problem;
         }
         return null;

@@ -91,7 +91,7 @@ public final class CallDecoder {
         if (otherFields.size() > 0) call.request = parseFields(otherFields, ShardRequest.parser());
         for (int index = 0; index < call.tasks.size(); index++) {
             call.tasks.get(index).queueId = queueIds.getLong(index);
-            call.tasks.get(index).callId = callIds.getInt(index);
+            call.tasks.get(index).setCallId(call.callIdPrefix, callIds.getInt(index));
         }
     }
 

@@ -2,6 +2,7 @@ package io.fenceq.core.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowDigest;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -18,12 +19,15 @@ public final class NewTask {
 
     public final int payloadOffset;
     public final int payloadLength;
-    /** The fields of the request that few tasks have: delays and deduplication. */
+    /** The fields of the request that few tasks have: delays, deduplication, the predecessor and the call ID. */
     public final EnqueueTaskRequest options;
 
     // From the envelope, which can follow the task in the encoding.
     public long queueId;
+    /** With {@link #callIdPrefix}, the two halves of the client's call ID if it has one, and otherwise of the gateway's. */
     public int callId;
+
+    public int callIdPrefix;
 
     private @Nullable RowDigest taskRow;
 
@@ -40,6 +44,16 @@ public final class NewTask {
         this.payloadOffset = payloadOffset;
         this.payloadLength = payloadLength;
         this.options = options;
+    }
+
+    void setCallId(int gatewayPrefix, int gatewayCallId) {
+        long clientCallId = options.getCallId();
+        callIdPrefix = clientCallId == 0 ? gatewayPrefix : (int) (clientCallId >>> Integer.SIZE);
+        callId = clientCallId == 0 ? gatewayCallId : (int) clientCallId;
+    }
+
+    public long getFullCallId() {
+        return MutableTaskRecord.joinCallId(callIdPrefix, callId);
     }
 
     public RowDigest getTaskRow(RowKeys rowKeys) {

@@ -244,10 +244,7 @@ public final class Gateway implements Role {
 
     private void startCall(Call call, Request request) {
         switch (request.getOperationCase()) {
-            case ENQUEUE_TASK -> {
-                var task = request.getEnqueueTask();
-                taskRequests.routeByKey(call, request, task.getQueue(), task.getOrderingKey(), task.getTaskKey());
-            }
+            case ENQUEUE_TASK -> taskRequests.enqueueTask(call, request);
             case GET_TASK -> {
                 var query = request.getGetTask();
                 taskRequests.routeByKey(call, request, query.getQueue(), query.getOrderingKey(), query.getTaskKey());

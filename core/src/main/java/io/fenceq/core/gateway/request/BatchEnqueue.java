@@ -1,7 +1,9 @@
 package io.fenceq.core.gateway.request;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.fenceq.core.gateway.directory.QueueDirectory;
@@ -9,10 +11,13 @@ import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Subrequests;
 import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.Enqueues;
+import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.EnqueueTasksResponse;
+import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -42,6 +47,10 @@ final class BatchEnqueue {
         @Nullable
         QueueRoute route;
 
+        /** Null unless the task has a predecessor in another queue. */
+        @Nullable
+        QueueRoute predecessorRoute;
+
         /** Why the task is invalid. */
         @Nullable
         Problem problem;
@@ -54,6 +63,11 @@ final class BatchEnqueue {
 
         QueueRoute getRoute() {
             return requireNonNull(route);
+        }
+
+        boolean hasPredecessorInOtherGroup() {
+            return predecessorRoute != null
+                    && predecessorRoute.groupId() != getRoute().groupId();
         }
 
         /** Returns the text of the ordering key, or a value that no other task has. */
@@ -151,6 +165,7 @@ final class BatchEnqueue {
                 tasks,
                 (task, onRoute) ->
                         directory.resolve(resolution, task.request.getQueue(), task.expectedQueueId, onRoute),
+                (name, onRoute) -> directory.resolve(resolution, name, onRoute),
                 () -> {
                     // An owner verifies the routes of one request together. Nothing would verify a decision to separate
                     // tasks.
@@ -158,27 +173,52 @@ final class BatchEnqueue {
                             && groupTasks(tasks, task -> task.getRoute().groupId())
                                             .size()
                                     == 1) onResolved.run();
-                    else setRoutes(tasks, (task, onRoute) -> pinCurrentQueue(resolution, task, onRoute), onResolved);
+                    else
+                        setRoutes(
+                                tasks,
+                                (task, onRoute) -> pinCurrentQueue(resolution, task, onRoute),
+                                (name, onRoute) -> lookUpQueue(resolution, name, onRoute),
+                                onResolved);
                 });
     }
 
     private static void setRoutes(
-            List<Task> tasks, BiConsumer<Task, Consumer<QueueRoute>> resolver, Runnable onRoutes) {
+            List<Task> tasks,
+            BiConsumer<Task, Consumer<QueueRoute>> resolver,
+            BiConsumer<String, Consumer<QueueRoute>> predecessorResolver,
+            Runnable onRoutes) {
         Subrequests.runAll(tasks, resolver, routes -> {
             for (int i = 0; i < tasks.size(); i++) tasks.get(i).route = routes.get(i);
-            onRoutes.run();
+            setPredecessorRoutes(tasks, predecessorResolver, onRoutes);
         });
+    }
+
+    private static void setPredecessorRoutes(
+            List<Task> tasks, BiConsumer<String, Consumer<QueueRoute>> resolver, Runnable onRoutes) {
+        List<Task> successors = new ArrayList<>(0);
+        for (Task task : tasks) {
+            if (task.problem == null && Enqueues.hasPredecessorInOtherQueue(task.request)) successors.add(task);
+        }
+        Subrequests.runAll(
+                Lists.transform(successors, task -> task.request.getAfter().getQueue()), resolver, routes -> {
+                    for (int i = 0; i < successors.size(); i++) successors.get(i).predecessorRoute = routes.get(i);
+                    onRoutes.run();
+                });
     }
 
     /** Asks the catalog. A retry must find the same queue, because a later one may be in the group of another request. */
     private void pinCurrentQueue(Call call, Task task, Consumer<QueueRoute> onRoute) {
         String name = task.request.getQueue();
-        List<Waiter> waiters = waitersByQueue.computeIfAbsent(name, key -> new ArrayList<>());
-        waiters.add(new Waiter(call, route -> {
+        lookUpQueue(call, name, route -> {
             if (task.expectedQueueId == 0) task.expectedQueueId = route.queueId();
             if (task.expectedQueueId == route.queueId()) onRoute.accept(route);
             else QueueDirectory.failNotFound(call, name);
-        }));
+        });
+    }
+
+    private void lookUpQueue(Call call, String name, Consumer<QueueRoute> onRoute) {
+        List<Waiter> waiters = waitersByQueue.computeIfAbsent(name, key -> new ArrayList<>());
+        waiters.add(new Waiter(call, onRoute));
         if (waiters.size() > 1) return;
         Call lookUp = batchCall.createPart(failure -> {
             waitersByQueue.remove(name);
@@ -194,6 +234,12 @@ final class BatchEnqueue {
     private static @Nullable Problem findProblem(List<Task> tasks) {
         for (Task task : tasks) {
             if (task.problem != null) return task.problem;
+            if (task.hasPredecessorInOtherGroup()) {
+                return Problems.create(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "after.queue=" + task.request.getAfter().getQueue() + " is not in the ordering group of queue="
+                                + task.request.getQueue());
+            }
         }
         return null;
     }
@@ -206,10 +252,18 @@ final class BatchEnqueue {
             task.getRoute().addQueueTo(request).addCallIds(batchCall.id + task.index);
             batch.addTasks(task.request);
         }
+        List<String> queues = new ArrayList<>(Lists.transform(tasks, task -> task.request.getQueue()));
+        if (Iterables.any(tasks, task -> task.predecessorRoute != null)) {
+            for (Task task : tasks) {
+                QueueRoute route = requireNonNullElse(task.predecessorRoute, task.getRoute());
+                route.addPredecessorQueueTo(request);
+                queues.add(route.name());
+            }
+        }
         Call part = createPart(tasks, isInDoubt);
         directory.callPartition(
                 part,
-                Lists.transform(tasks, task -> task.request.getQueue()),
+                queues,
                 request.setRequest(Request.newBuilder().setEnqueueTasks(batch)),
                 () -> enqueueTasks(tasks, part.isInDoubt),
                 response -> part.reply(response.getResponse()));

@@ -1,6 +1,7 @@
 package io.fenceq.core.gateway.request;
 
 import static com.google.protobuf.CodedOutputStream.computeMessageSize;
+import static com.google.protobuf.CodedOutputStream.computeTagSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
@@ -8,7 +9,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
-import com.google.common.primitives.Ints;
 import io.fenceq.core.common.HeapSizes;
 import io.fenceq.core.common.Receipt;
 import io.fenceq.core.common.StepKey;
@@ -16,6 +16,7 @@ import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.CompleteTaskRequest;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.Predecessor;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.wire.FieldReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -24,7 +25,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A valid enqueue of one task, with at most an ordering key and headers, or a completion without a next step. It is a range of its frame's array.
+ * A valid enqueue of one task, with at most an ordering key, headers, a call ID and a predecessor in its queue, or a completion without a next step. It is a range of its frame's array.
  *
  * <p>This class refuses nothing. A request that it does not recognize is parsed and goes to {@link RequestValidator}.
  */
@@ -120,7 +121,7 @@ public final class EncodedRequest {
             switch (fieldNumber) {
                 case Request.ID_FIELD_NUMBER -> id = input.readVarint();
                 case Request.TIMEOUT_MILLIS_FIELD_NUMBER ->
-                    timeoutBytes = computeUInt32Size(fieldNumber, Ints.saturatedCast(input.readVarint()));
+                    timeoutBytes = computeUInt32Size(fieldNumber, (int) input.readVarint());
                 case Request.CALL_ORDER_FIELD_NUMBER -> {
                     int outerEndOffset = input.enterMessage();
                     if (input.getRemainingBytes() > MAX_CALL_ORDER_BYTES) return false;
@@ -150,9 +151,15 @@ public final class EncodedRequest {
     private int readTask(FieldReader input) {
         int payloadLength = ABSENT;
         int headerBytes = 0;
+        int predecessorBytes = 0;
+        int callIdBytes = 0;
         while (input.hasRemaining()) {
             int fieldNumber = input.readFieldNumber();
-            if (!input.isLengthDelimited()) return ABSENT;
+            if (!input.isLengthDelimited()) {
+                if (fieldNumber != EnqueueTaskRequest.CALL_ID_FIELD_NUMBER) return ABSENT;
+                callIdBytes = readCallId(input, fieldNumber);
+                continue;
+            }
             int valueLength = input.readLength();
             int valueOffset = input.skipBytes(valueLength);
             switch (fieldNumber) {
@@ -173,6 +180,10 @@ public final class EncodedRequest {
                     if (!readHeader(new FieldReader(bytes, valueOffset, valueLength))) return ABSENT;
                     headerBytes += computeFieldSize(valueLength);
                 }
+                case EnqueueTaskRequest.AFTER_FIELD_NUMBER -> {
+                    if (!isPredecessor(new FieldReader(bytes, valueOffset, valueLength))) return ABSENT;
+                    predecessorBytes = computeTagSize(fieldNumber) + computeUInt32SizeNoTag(valueLength) + valueLength;
+                }
                 default -> {
                     return ABSENT;
                 }
@@ -186,10 +197,46 @@ public final class EncodedRequest {
                 || hasStepPrefix()
                 || (orderingKeyLength != ABSENT && !isKey(orderingKeyOffset, orderingKeyLength))) return ABSENT;
         return headerBytes
+                + predecessorBytes
+                + callIdBytes
                 + computeFieldSize(queue.length())
                 + computeFieldSize(taskKeyLength)
                 + computeFieldSize(payloadLength)
                 + computeFieldSize(orderingKeyLength);
+    }
+
+    /** Returns the size of the field's shortest encoding. */
+    private static int readCallId(FieldReader input, int fieldNumber) {
+        long callId = input.readVarint();
+        return callId == 0 ? 0 : computeUInt64Size(fieldNumber, callId);
+    }
+
+    /** Returns false unless it follows both keys of its task, names no queue, and is valid and in its shortest encoding. */
+    private boolean isPredecessor(FieldReader input) {
+        int messageBytes = input.getRemainingBytes();
+        int keyLength = readText(input, Predecessor.TASK_KEY_FIELD_NUMBER);
+        if (keyLength <= 0
+                || keyLength > FieldChecks.MAX_KEY_BYTES
+                || taskKeyLength == ABSENT
+                || orderingKeyLength == ABSENT) return false;
+        int keyEndOffset = input.getPosition();
+        if (Arrays.equals(
+                bytes, keyEndOffset - keyLength, keyEndOffset, bytes, taskKeyOffset, taskKeyOffset + taskKeyLength))
+            return false;
+        int digestBytes = 0;
+        int callIdBytes = 0;
+        while (input.hasRemaining()) {
+            int fieldNumber = input.readFieldNumber();
+            switch (fieldNumber) {
+                case Predecessor.CONTENT_DIGEST_FIELD_NUMBER ->
+                    digestBytes = computeUInt64Size(fieldNumber, input.readVarint());
+                case Predecessor.CALL_ID_FIELD_NUMBER -> callIdBytes = readCallId(input, fieldNumber);
+                default -> {
+                    return false;
+                }
+            }
+        }
+        return computeFieldSize(keyLength) + digestBytes + callIdBytes == messageBytes;
     }
 
     /** Returns false unless the entry is a name and a value in their shortest encoding, and the name's hash is new. */

@@ -32,6 +32,7 @@ import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.HistoryRows;
 import io.fenceq.core.monitoring.ActivityHistory;
 import io.fenceq.protocol.Changes;
+import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
 import io.fenceq.protocol.v1.BacklogOrder;
 import io.fenceq.protocol.v1.CreateQueueRequest;
@@ -282,6 +283,16 @@ public final class RequestValidator {
             }
         }
         if (task.getHeadersCount() > 0) checkHeaders(task.getHeadersMap());
+        if (task.hasAfter()) checkPredecessor(task);
+    }
+
+    private static void checkPredecessor(EnqueueTaskRequest task) {
+        if (!task.hasOrderingKey()) throw new InvalidRequestException("after requires orderingKey");
+        checkKey("after.taskKey", task.getAfter().getTaskKey());
+        if (Enqueues.hasPredecessorInOtherQueue(task))
+            checkName("after.queue", task.getAfter().getQueue());
+        else if (task.getAfter().getTaskKey().equals(task.getTaskKey()))
+            throw new InvalidRequestException("after.taskKey=" + task.getTaskKey() + " names the task itself");
     }
 
     private void checkRescheduling(RepairAction action, boolean hasScheduleAt, long scheduleAt) {

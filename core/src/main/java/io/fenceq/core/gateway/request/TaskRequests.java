@@ -11,9 +11,13 @@ import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.ShardRequest;
 import io.fenceq.core.proto.ShardResponse;
+import io.fenceq.protocol.Enqueues;
+import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
+import io.fenceq.protocol.v1.EnqueueTasksRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import java.util.List;
 import java.util.function.Consumer;
@@ -177,6 +181,25 @@ public final class TaskRequests {
                 createRowRequest(call, request, route, task.getOrderingKey(), task.getTaskKey()),
                 requestId,
                 directory.createPartitionHandler(call, List.of(task.getQueue()), retry, reply));
+    }
+
+    public void enqueueTask(Call call, Request request) {
+        EnqueueTaskRequest task = request.getEnqueueTask();
+        if (!Enqueues.hasPredecessorInOtherQueue(task)) {
+            routeByKey(call, request, task.getQueue(), task.getOrderingKey(), task.getTaskKey());
+            return;
+        }
+        // A batch already resolves several queues, and verifies that they share a group.
+        Call batchCall = call.createPart(response -> {
+            EnqueueResult result = response.getEnqueueTasks().getResults(0);
+            if (result.hasProblem()) call.fail(result.getProblem());
+            else call.reply(Response.newBuilder().setEnqueueTask(result.getTask()));
+        });
+        enqueueTasks(
+                batchCall,
+                request.toBuilder()
+                        .setEnqueueTasks(EnqueueTasksRequest.newBuilder().addTasks(task))
+                        .build());
     }
 
     public void enqueueTasks(Call call, Request request) {

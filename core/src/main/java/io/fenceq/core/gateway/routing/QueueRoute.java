@@ -54,6 +54,12 @@ public record QueueRoute(
         return request.addQueueIds(queueId).setGroupId(groupId);
     }
 
+    /** Like {@link #addQueueTo}, for the queue of a task's predecessor. */
+    public void addPredecessorQueueTo(ShardRequest.Builder request) {
+        if (lazyQueue != null) request.addLazyQueues(lazyQueue);
+        request.addPredecessorQueueIds(queueId);
+    }
+
     /** Like {@link #addQueueTo}, for an encoded request. */
     void writeQueueTo(FieldWriter request) {
         int lengthOffset = request.beginMessage(ShardRequest.QUEUE_IDS_FIELD_NUMBER);

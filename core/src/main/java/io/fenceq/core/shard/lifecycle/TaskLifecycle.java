@@ -88,12 +88,7 @@ public final class TaskLifecycle implements DeadlineHandler {
 
     /** Creates a task in a row that is absent or expired. The caller has required {@code keyRow}, unless it is null. */
     public void createTask(
-            TaskRow task,
-            QueuePartition partition,
-            NewTask newTask,
-            long contentDigest,
-            @Nullable RowDigest keyRow,
-            int callIdPrefix) {
+            TaskRow task, QueuePartition partition, NewTask newTask, long contentDigest, @Nullable RowDigest keyRow) {
         EnqueueTaskRequest options = newTask.options;
         task.body = newTask.body;
         if (task.getState() != TaskState.TASK_STATE_UNSPECIFIED) task.record = new MutableTaskRecord();
@@ -104,7 +99,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.keyRow = keyRow;
         record.contentDigest = contentDigest;
         record.enqueueCallId = newTask.callId;
-        record.enqueueCallIdPrefix = callIdPrefix;
+        record.enqueueCallIdPrefix = newTask.callIdPrefix;
         record.bodyBytes = task.body.length;
         record.enqueuedAt = storage.context.getWallMillis();
         record.runAt = options.getRunAt();

@@ -50,6 +50,7 @@ final class EnqueueOperation extends RequestOperation {
         final @Nullable DeduplicationRow deduplication;
         final @Nullable DeduplicationRow alternateDeduplication;
         final @Nullable PurgedWindows purgedWindows;
+        final @Nullable PredecessorCheck predecessor;
 
         @Nullable
         DeduplicationRow discardedTaskKey;
@@ -58,7 +59,7 @@ final class EnqueueOperation extends RequestOperation {
         Problem refusal;
 
         /** Requires the task's rows. */
-        Item(NewTask newTask) {
+        Item(NewTask newTask, int index) {
             RowKeys rowKeys = shard.resources.rowKeys;
             this.newTask = newTask;
             long queueId = newTask.queueId;
@@ -74,6 +75,13 @@ final class EnqueueOperation extends RequestOperation {
             keyRow = newTask.orderingKey.length == 0
                     ? null
                     : requireIdleKey(partition, rowKeys.digestKey(call.groupId, newTask.orderingKey)).digest;
+            predecessor = newTask.options.hasAfter()
+                    ? new PredecessorCheck(EnqueueOperation.this, newTask, index, requireNonNull(keyRow))
+                    : null;
+        }
+
+        boolean isCreatedByOwnCall() {
+            return task.exists() && task.record.getFullEnqueueCallId() == newTask.getFullCallId();
         }
     }
 
@@ -111,7 +119,7 @@ final class EnqueueOperation extends RequestOperation {
 
     private void requireRows() {
         for (int i = 0; i < items.length; i++) {
-            items[i] = new Item(call.tasks.get(i));
+            items[i] = new Item(call.tasks.get(i), i);
             hasDeduplication |= items[i].newTask.options.hasDeduplication();
         }
         requireDiscardedTaskKeys();
@@ -130,6 +138,7 @@ final class EnqueueOperation extends RequestOperation {
                 item.discardedTaskKey = requireDeduplication(shard.resources.rowKeys.forDiscardedTaskKey(
                         item.partition.getQueueId(), item.newTask.getTaskKey()));
             }
+            if (item.predecessor != null) item.predecessor.requireDiscardedTaskKey();
         }
     }
 
@@ -212,7 +221,8 @@ final class EnqueueOperation extends RequestOperation {
 
     private boolean checkPartitions() {
         for (Item item : items) {
-            if (!openPartition(item.partition)) {
+            if (!openPartition(item.partition)
+                    || (item.predecessor != null && !openPartition(item.predecessor.partition))) {
                 reject(ShardResponse.Rejection.PARTITION_OUTDATED);
                 return false;
             }
@@ -224,6 +234,10 @@ final class EnqueueOperation extends RequestOperation {
 
     /** Refuses each task that cannot be applied, with all of its ordering key. Answers, and returns false, if none is left. */
     private boolean checkTaskKeys() {
+        for (Item item : items) {
+            if (item.predecessor != null && !followsPredecessor(item, item.predecessor))
+                refuseKey(item, ErrorCode.PREDECESSOR_MISSING, item.predecessor.describeAbsence());
+        }
         for (Item item : items) {
             if (item.task.exists() || findDiscard(item) != null) continue;
             checkDueTime(item, "runAt", item.newTask.options.getRunAt());
@@ -259,6 +273,18 @@ final class EnqueueOperation extends RequestOperation {
             return true;
         if (refusal.getRetryable()) failNow(refusal.getCode(), refusal.getDetail());
         else failAfterCommit(refusal.getCode(), refusal.getDetail());
+        return false;
+    }
+
+    /** The task that this call has created passed the check then, even if its predecessor has expired since. */
+    private boolean followsPredecessor(Item item, PredecessorCheck predecessor) {
+        if (item.isCreatedByOwnCall() || predecessor.isCommitted()) return true;
+        // An earlier task with the same ordering key commits together with this one, or neither does.
+        for (Item earlier : items) {
+            if (earlier == item) break;
+            if (predecessor.matches(
+                    earlier.task, earlier.keyRow, earlier.contentDigest, earlier.newTask.getFullCallId())) return true;
+        }
         return false;
     }
 
@@ -345,9 +371,7 @@ final class EnqueueOperation extends RequestOperation {
     /** Writes an EnqueueTaskResponse. */
     private void enqueue(Item item, FieldWriter output) {
         DeduplicationRow deduplication = item.deduplication;
-        boolean isApplied = item.task.exists()
-                && isOwnEffect(item.task.record.enqueueCallId, item.newTask.callId)
-                && item.task.record.enqueueCallIdPrefix == call.callIdPrefix;
+        boolean isApplied = call.isInDoubt && item.isCreatedByOwnCall();
         DeduplicationRecord original = item.task.exists() ? null : discardIfDuplicate(item);
         if (original != null) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
@@ -363,8 +387,7 @@ final class EnqueueOperation extends RequestOperation {
         if (isDuplicate) {
             shard.context.metrics.increment(Counter.DUPLICATE_ENQUEUES);
         } else if (!isApplied) {
-            shard.lifecycle.createTask(
-                    item.task, item.partition, item.newTask, item.contentDigest, item.keyRow, call.callIdPrefix);
+            shard.lifecycle.createTask(item.task, item.partition, item.newTask, item.contentDigest, item.keyRow);
             if (deduplication != null) {
                 deduplication.openWindow(
                         item.task, item.newTask.options.getDeduplication().getWindowMillis());

@@ -30,7 +30,7 @@ final class GetTaskOperation extends TaskKeyOperation {
             // The caller may lack the action "read", so it learns only what a duplicate enqueue would tell it.
             replyAfterCommit(Response.newBuilder()
                     .setGetTask(TaskStatus.newBuilder()
-                            .setTaskId(task.record.taskId)
+                            .setTaskId(task.record.getFirstTaskId())
                             .setPartition(partition.getIndex())
                             .setState(task.getState())));
         } else {

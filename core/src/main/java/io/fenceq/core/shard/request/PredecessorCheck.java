@@ -1,0 +1,82 @@
+package io.fenceq.core.shard.request;
+
+import io.fenceq.core.call.NewTask;
+import io.fenceq.core.format.MutableTaskRecord;
+import io.fenceq.core.format.RowDigest;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.shard.RequestOperation;
+import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.DeduplicationRow;
+import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.protocol.v1.Predecessor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the task that an enqueue names in {@code after} is committed. A task that has been decided but not yet
+ * committed counts too, because a shard's commits are applied in their order. See journal/predecessor-check.md.
+ */
+final class PredecessorCheck {
+    final QueuePartition partition;
+
+    private final RequestOperation operation;
+    private final Predecessor predecessor;
+    private final RowDigest keyRow;
+    private final TaskRow task;
+    private @Nullable DeduplicationRow discardedTaskKey;
+
+    /** Requires the predecessor's rows. {@code successor} has {@code index} in its request, and the ordering key {@code keyRow}. */
+    PredecessorCheck(RequestOperation operation, NewTask successor, int index, RowDigest keyRow) {
+        this.operation = operation;
+        this.keyRow = keyRow;
+        predecessor = successor.options.getAfter();
+        long queueId = operation.request.getPredecessorQueueIdsCount() == 0
+                ? successor.queueId
+                : operation.request.getPredecessorQueueIds(index);
+        partition = operation.requirePartition(queueId);
+        task = operation.requireNewTask(
+                partition,
+                getRowKeys().digestKey(queueId, predecessor.getTaskKeyBytes().toByteArray()));
+    }
+
+    /** Call before each decision, because the partition may have discarded its first task key meanwhile. */
+    void requireDiscardedTaskKey() {
+        if (discardedTaskKey != null || !partition.hasDiscardedTaskKeys()) return;
+        discardedTaskKey = operation.requireDeduplication(
+                getRowKeys().forDiscardedTaskKey(partition.getQueueId(), predecessor.getTaskKey()));
+    }
+
+    boolean isCommitted() {
+        if (task.exists()) {
+            MutableTaskRecord record = task.record;
+            // A finished task retains its ordering key only in its content digest.
+            return matches(
+                    task,
+                    task.isRetired() ? keyRow : record.keyRow,
+                    record.contentDigest,
+                    record.getFullEnqueueCallId());
+        }
+        return discardedTaskKey != null
+                && discardedTaskKey.isWindowOpen()
+                && matches(task, keyRow, discardedTaskKey.record.getContentDigest(), /* callId= */ 0);
+    }
+
+    /** Returns whether the enqueue that the arguments describe is the predecessor. */
+    boolean matches(TaskRow otherTask, @Nullable RowDigest otherKeyRow, long contentDigest, long callId) {
+        return otherTask.digest.equals(task.digest)
+                && keyRow.equals(otherKeyRow)
+                && (!predecessor.hasContentDigest() || predecessor.getContentDigest() == contentDigest)
+                && (predecessor.getCallId() == 0 || predecessor.getCallId() == callId);
+    }
+
+    String describeAbsence() {
+        return "after.taskKey=" + predecessor.getTaskKey()
+                + (task.exists()
+                        ? " has another orderingKey, contentDigest or callId"
+                        : " is not committed, or has expired,")
+                + " in queue=" + partition.getQueueName();
+    }
+
+    private RowKeys getRowKeys() {
+        return operation.shard.resources.rowKeys;
+    }
+}

@@ -11,6 +11,8 @@ export interface TaskRequest {
   payload: Uint8Array | string;
   /** Tasks with one ordering key, in all queues of an ordering group, are handled one at a time and in order. */
   orderingKey?: string;
+  /** The ready tasks of a queue take turns by this key, so a batch under one key does not delay the others. */
+  fairnessKey?: string;
   headers?: Readonly<Record<string, string>> | ReadonlyMap<string, string>;
   /** The task is not handed out before this delay has passed, and holds its ordering key meanwhile. */
   delayMillis?: number;
@@ -25,7 +27,7 @@ export interface TaskRequest {
 export type StepRequest = Pick<TaskRequest, "payload" | "headers" | "delayMillis" | "traceContext">;
 
 export const STEP_FIELDS: readonly (keyof StepRequest)[] = ["payload", "headers", "delayMillis", "traceContext"];
-const TASK_FIELDS: readonly (keyof TaskRequest)[] = ["taskKey", "orderingKey", ...STEP_FIELDS, "runAt", "scheduleAt"];
+const TASK_FIELDS: readonly (keyof TaskRequest)[] = ["taskKey", "orderingKey", "fairnessKey", ...STEP_FIELDS, "runAt", "scheduleAt"];
 const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|deduplication|useSharedDelay)$`, "i");
 
 /** Exceeds the tags, lengths and numbers of an encoded task, or of one header. */
@@ -76,7 +78,7 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
   try {
     const { orderingKey } = request;
     task.orderingKey = toKeyText(orderingKey);
-    const { taskKey } = request;
+    const { taskKey, fairnessKey } = request;
     task.taskKey = toKeyText(taskKey) ?? "";
     checkFieldNames(request, TASK_FIELDS);
     if (request.runAt !== undefined) task.runAt = toEpochMillis("runAt", request.runAt);
@@ -84,6 +86,10 @@ export function prepareTask(queue: string, request: TaskRequest): PreparedTask {
     measureText("queue", queue);
     let byteCount = copyContent(request, task) + measureText("taskKey", taskKey);
     if (orderingKey !== undefined) byteCount += measureText("orderingKey", orderingKey);
+    if (fairnessKey !== undefined) {
+      byteCount += measureText("fairnessKey", fairnessKey);
+      task.fairnessKey = fairnessKey;
+    }
     return { task, byteCount };
   } catch (error) {
     task.payload = undefined;

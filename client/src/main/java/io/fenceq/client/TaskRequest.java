@@ -54,6 +54,11 @@ public final class TaskRequest {
         return new TaskRequest(taskKey, payload, checkUnicode("orderingKey", orderingKey), options);
     }
 
+    /** The ready tasks of a queue take turns by {@code fairnessKey}, so a batch under one key does not delay the others. */
+    public TaskRequest withFairnessKey(String fairnessKey) {
+        return withOptions(options.toBuilder().setFairnessKey(checkUnicode("fairnessKey", fairnessKey)));
+    }
+
     public TaskRequest withHeader(String name, String value) {
         return withOptions(options.toBuilder().putHeaders(name, value));
     }

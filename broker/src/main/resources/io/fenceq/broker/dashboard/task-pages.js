@@ -197,6 +197,7 @@ export async function renderTask(parameters) {
     "Task ID": task.taskId !== "0" && task.taskId,
     Step: task.step,
     Partition: String(task.partition),
+    "Fairness key": task.fairnessKey && createUserText(task.fairnessKey),
     Attempts: String(task.attempt),
     Failures: String(task.failureCount),
     Enqueued: task.enqueuedAt && formatTime(task.enqueuedAt),

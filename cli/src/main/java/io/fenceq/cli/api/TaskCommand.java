@@ -173,6 +173,9 @@ public final class TaskCommand {
         @Option(names = "--after-queue", paramLabel = "QUEUE", description = "The queue of --after, if it is another.")
         @Nullable
         String predecessorQueue;
+        @Option(names = "--fairness-key", paramLabel = "KEY", description = "Ready tasks take turns by this key.")
+        @Nullable
+        String fairnessKey;
 
         @Mixin
         ContentOptions content = new ContentOptions();
@@ -187,6 +190,7 @@ public final class TaskCommand {
                     .setDelayMillis(content.delayMillis)
                     .setRunAt(runAt.toEpochMilli());
             if (orderingKey != null) task.setOrderingKey(orderingKey);
+            if (fairnessKey != null) task.setFairnessKey(fairnessKey);
             if (scheduleAt != null) task.setScheduleAt(scheduleAt.toEpochMilli());
             if (predecessorTaskKey != null) task.getAfterBuilder().setTaskKey(predecessorTaskKey);
             if (predecessorQueue != null) task.getAfterBuilder().setQueue(predecessorQueue);

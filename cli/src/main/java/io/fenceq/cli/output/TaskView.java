@@ -50,7 +50,7 @@ public final class TaskView {
     public static void printTask(PrintWriter output, TaskStatus task) {
         String remaining =
                 task.hasRemainingMillis() ? ", " + Durations.formatElapsed(task.getRemainingMillis()) + " left" : "";
-        new Table()
+        Table table = new Table()
                 .addRow("Queue", task.getQueue())
                 .addRow("Task key", task.getTaskKey())
                 .addRow("Ordering key", task.getOrderingKey())
@@ -64,8 +64,9 @@ public final class TaskView {
                         "Task ID",
                         (task.getTaskId() == 0 ? "none," : task.getTaskId()) + " in partition " + task.getPartition())
                 .addRow("Enqueued", task.hasEnqueuedAt() ? Instant.ofEpochMilli(task.getEnqueuedAt()) : "")
-                .addRow("Attempts", task.getAttempt() + ", of which " + task.getFailureCount() + " count as failures")
-                .printTo(output);
+                .addRow("Attempts", task.getAttempt() + ", of which " + task.getFailureCount() + " count as failures");
+        if (task.hasFairnessKey()) table.addRow("Fairness key", task.getFairnessKey());
+        table.printTo(output);
         printHistory(output, task);
     }
 

@@ -37,6 +37,11 @@ public final class MutableTaskRecord {
     public byte[] orderingKey = NO_TEXT;
 
     public @Nullable RowDigest keyRow;
+
+    /** In UTF-8; empty if the task has none. */
+    public byte[] fairnessKey = NO_TEXT;
+
+    public long fairnessRound;
     public boolean isSuccessor;
     public int bodyBytes;
     public long enqueuedAt;
@@ -82,6 +87,8 @@ public final class MutableTaskRecord {
         orderingKey = record.getOrderingKeyBytes().toByteArray();
         keyRow = record.getKeyRow().isEmpty() ? null : RowDigest.fromRowKey(record.getKeyRow());
         isSuccessor = record.getIsSuccessor();
+        fairnessKey = record.getFairnessKeyBytes().toByteArray();
+        fairnessRound = record.getFairnessRound();
         bodyBytes = record.getBodyBytes();
         enqueuedAt = record.getEnqueuedAt();
         runAt = record.getRunAt();
@@ -150,6 +157,7 @@ public final class MutableTaskRecord {
         taskKey = NO_TEXT;
         orderingKey = NO_TEXT;
         keyRow = null;
+        fairnessKey = NO_TEXT;
         bodyBytes = 0;
         enqueuedAt = 0;
         runAt = 0;
@@ -204,6 +212,8 @@ public final class MutableTaskRecord {
         output.writeVarint(TaskRecord.ORIGIN_QUEUE_ID_FIELD_NUMBER, originQueueId);
         output.writeVarint(TaskRecord.RETIRED_QUEUE_ID_FIELD_NUMBER, retiredQueueId);
         output.writeVarint(TaskRecord.BODY_ID_FIELD_NUMBER, bodyId);
+        output.writeBytes(TaskRecord.FAIRNESS_KEY_FIELD_NUMBER, fairnessKey);
+        output.writeVarint(TaskRecord.FAIRNESS_ROUND_FIELD_NUMBER, fairnessRound);
         for (int i = 0; i < continuations.size(); i++)
             output.writeMessage(TaskRecord.CONTINUATIONS_FIELD_NUMBER, continuations.get(i));
         output.writeVarint(TaskRecord.SHARED_DELAY_START_MILLIS_FIELD_NUMBER, sharedDelayStartMillis);

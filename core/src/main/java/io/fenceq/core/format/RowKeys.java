@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * deadLetterBody/{queueId}/{taskId}  TaskBody
  * detachedBody/{queueId}/{bodyId}    TaskBody of a later step or of a task that was scheduled
  * state{n}/{queueId}/{taskId}        TaskPointer, for every state but COMPLETED and CANCELLED
+ * fairReady/{queueId}/{round}/{taskId}  TaskPointer of a ready task; see {@code FairTasks}
  * timer/{dueMillis}/{taskId}         TaskPointer of a DELAYED task that awaits a shard time
  * wallTimer/{runAt}/{taskId}         TaskPointer of a task that awaits a wall-clock time
  * successor/{key row}/{taskId}       TaskPointer of a task behind its key's current task
@@ -82,6 +83,7 @@ public final class RowKeys {
     public static final byte PAUSED_KEY = 0x40;
     public static final byte RETIRED_COUNT = 0x41;
     public static final byte RETIRED_HASHES = 0x42;
+    public static final byte FAIR_READY = 0x43;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;
 
@@ -150,6 +152,12 @@ public final class RowKeys {
         key[0] = table;
         BigEndian.putLong(key, 1, first);
         BigEndian.putLong(key, 1 + Long.BYTES, second);
+        return key;
+    }
+
+    public static byte[] forRankedTask(byte table, long queueId, long rank, long taskId) {
+        byte[] key = Arrays.copyOf(forPair(table, queueId, rank), 1 + 3 * Long.BYTES);
+        BigEndian.putLong(key, 1 + 2 * Long.BYTES, taskId);
         return key;
     }
 

@@ -32,8 +32,8 @@ final class LeaseOperation extends Operation implements PendingLease {
     }
 
     @Override
-    public long getTaskId() {
-        return pointer.taskId();
+    public IndexEntry getPointer() {
+        return pointer;
     }
 
     @Override
@@ -48,7 +48,7 @@ final class LeaseOperation extends Operation implements PendingLease {
                 || task.record.queueId != partition.getQueueId()) {
             onAborted();
         } else if (grant.isWithdrawn() || partition.getSettings().getPaused() || lacksPermit()) {
-            partition.readyTasks.addTask(task.getPointer());
+            partition.readyTasks.returnTask(task);
             onAborted();
         } else if (partition.sharedDelay.getDueMillis(task, 0) > shard.tenure.getShardTimeMillis()) {
             shard.lifecycle.endDelay(this, task);

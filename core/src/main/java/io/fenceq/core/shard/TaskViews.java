@@ -100,6 +100,7 @@ public final class TaskViews {
                 .setAwaitsRetry(task.awaitsRetry())
                 .addAllHistory(record.history.toList());
         if (task.hasOrderingKey()) status.setOrderingKey(record.getOrderingKey());
+        if (record.fairnessKey.length > 0) status.setFairnessKey(new String(record.fairnessKey, UTF_8));
         if (!task.isRetired()) status.setEnqueuedAt(record.enqueuedAt);
         if (task.hasWallTimer()) {
             status.setRemainingMillis(Math.max(0, task.getWallDueMillis() - shard.context.getWallMillis()));

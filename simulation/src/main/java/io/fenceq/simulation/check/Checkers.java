@@ -32,6 +32,7 @@ public final class Checkers {
     private final CommittedState state;
     private final List<Invariant> invariants;
     private final NoStarvedQueue noStarvedQueue;
+    private final FairTurns fairTurns = new FairTurns();
     private final Map<ErrorCode, Integer> enqueueErrorCounts = new EnumMap<>(ErrorCode.class);
 
     private boolean areClocksAccurate = true;
@@ -53,6 +54,7 @@ public final class Checkers {
                 new DeduplicationWindows(state, scheduler, () -> areClocksAccurate),
                 new RateLimits(state, scheduler, () -> areClocksAccurate),
                 noStarvedQueue,
+                fairTurns,
                 new PayloadReads(state),
                 new QueueLabels(state),
                 new ChangesApplyOnce(state),
@@ -67,7 +69,7 @@ public final class Checkers {
         state = new CommittedState(store::getLease, store.getLayout().getShardCount());
         state.addKnownQueuesAndEnqueues(previous.state);
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
-        invariants = List.of(new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue);
+        invariants = List.of(new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue, fairTurns);
         store.setCommitListener(this::checkCommit);
     }
 
@@ -91,6 +93,7 @@ public final class Checkers {
     /** Call once no fault keeps an owner from a worker or from the store. */
     public void startStarvationCheck() {
         noStarvedQueue.start();
+        fairTurns.start();
     }
 
     public CommittedState getState() {

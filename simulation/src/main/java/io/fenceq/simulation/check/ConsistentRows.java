@@ -1,5 +1,6 @@
 package io.fenceq.simulation.check;
 
+import com.google.common.primitives.Longs;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -92,6 +93,10 @@ final class ConsistentRows implements Invariant {
                 RowKeys.STATE_INDEX + record.getStateValue(),
                 task.getCurrentQueue().getQueueId(),
                 indexId));
+        if (record.getFairnessRound() != 0) {
+            indexKeys.add(createKey(RowKeys.FAIR_READY, record.getQueueId(), record.getFairnessRound())
+                    .concat(ByteString.copyFrom(Longs.toByteArray(record.getTaskId()))));
+        }
         if (isScheduled) indexKeys.add(createKey(RowKeys.WALL_TIMER, record.getDeadlineMillis(), indexId));
         if (record.getState() == TaskState.DELAYED) {
             indexKeys.add(

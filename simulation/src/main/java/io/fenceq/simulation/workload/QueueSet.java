@@ -28,6 +28,7 @@ final class QueueSet {
     private final int orderingKeyCount;
     private final double delayRate;
     private final double nextStepRate;
+    private final double fairnessKeyRate;
     private final boolean areClocksAccurate;
 
     QueueSet(Scheduler scheduler, int shardCount, Profile profile, boolean areClocksAccurate) {
@@ -38,6 +39,7 @@ final class QueueSet {
         orderingKeyCount = scheduler.drawElement(List.of(1, 2, 4, 16));
         delayRate = scheduler.drawElement(List.of(0.0, 0.05, 0.5));
         nextStepRate = scheduler.drawElement(List.of(0.0, 0.1, 0.5));
+        fairnessKeyRate = scheduler.drawElement(List.of(0.0, 0.1, 0.9));
         for (int group = scheduler.getRandom().nextInt(3); group >= 0; group--) {
             int partitionCount = drawPartitionCount();
             for (int index = scheduler.getRandom().nextInt(2); index >= 0; index--) {
@@ -88,6 +90,8 @@ final class QueueSet {
                 .setTaskKey(taskKey)
                 .setPayload(ByteString.copyFromUtf8(taskKey.repeat(scheduler.drawElement(List.of(0, 1, 1, 1, 20)))));
         if (scheduler.drawChance(0.8)) task.setOrderingKey(drawOrderingKey());
+        if (scheduler.drawChance(fairnessKeyRate))
+            task.setFairnessKey(scheduler.drawChance(0.8) ? "batch" : "merchant" + scheduler.getRandom().nextInt(3));
         if (scheduler.drawChance(0.1)) task.putHeaders("origin", taskKey);
         if (scheduler.drawChance(delayRate)) {
             long delayMillis = scheduler.drawNanos(MILLI, SECOND) / MILLI;

@@ -43,6 +43,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             BenchCommand.MergeCommand.class,
             BacklogCommand.class,
+            FairnessCommand.class,
             OverloadCommand.class,
             TaskKeysCommand.class,
             RepeatsCommand.class

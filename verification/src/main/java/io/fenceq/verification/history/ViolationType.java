@@ -32,6 +32,8 @@ public enum ViolationType {
     EXCESS_HAND_OUT("dispatch"),
     /** More leases started within some period than a rate limit allows. */
     EXCEEDED_RATE_LIMIT("dispatch"),
+    /** A task waited although its fairness key or its priority gave it the turn. */
+    MISSED_TURN("dispatch"),
     /** A valid request got an error that is neither retryable nor explained by the history. */
     UNEXPECTED_ERROR("G5");
 

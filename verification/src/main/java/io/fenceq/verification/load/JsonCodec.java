@@ -42,6 +42,7 @@ final class JsonCodec {
                 body.put("taskKey", task.getTaskKey())
                         .put("payloadBase64", task.getPayload().toByteArray());
                 if (task.hasOrderingKey()) body.put("orderingKey", task.getOrderingKey());
+                if (task.hasFairnessKey()) body.put("fairnessKey", task.getFairnessKey());
                 if (task.getDelayMillis() > 0) body.put("delayMillis", task.getDelayMillis());
             }
             case LEASE_TASKS -> {

@@ -66,6 +66,7 @@ final class OperatorScenarios {
             OperatorScenarios::deduplicateTasks,
             FlowScenarios::continueTask,
             FlowScenarios::scheduleTasks,
+            SchedulingScenarios::alternateFairnessKeys,
             OperatorScenarios::cancelLeasedTask);
 
     OperatorScenarios(RunContext context, ProblemCaller caller) {

@@ -91,12 +91,17 @@ final class TaskCodec {
         return keyPrefix + keyIndex;
     }
 
+    private String getFairnessKey(TaskDescription task) {
+        return "merchant-" + (task.index() % 2 == 0 ? 0 : task.index() / 2 % workload.scheduling().fairnessKeyCount());
+    }
+
     TaskRequest createRequest(TaskDescription task) {
         return createRequest(task, createPayload(task.index()));
     }
 
     TaskRequest createRequest(TaskDescription task, ByteString payload) {
         TaskRequest request = TaskRequest.of(getTaskKey(task.index()), payload);
+        if (workload.scheduling().fairnessKeyCount() > 0) request = request.withFairnessKey(getFairnessKey(task));
         if (task.delayMillis() > 0 && workload.hasOperator() && task.index() % 2 == 0) {
             // The extra millisecond covers the truncation of the time.
             request = request.withRunAt(Instant.now().plusMillis(task.delayMillis() + 1));
@@ -118,6 +123,7 @@ final class TaskCodec {
         if (task.keyIndex() != TaskDescription.NO_KEY) {
             request.setOrderingKey(getOrderingKey(task.keyIndex()));
         }
+        if (workload.scheduling().fairnessKeyCount() > 0) request.setFairnessKey(getFairnessKey(task));
         return Request.newBuilder().setEnqueueTask(request).build();
     }
 

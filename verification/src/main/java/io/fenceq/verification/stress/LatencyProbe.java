@@ -28,10 +28,16 @@ final class LatencyProbe {
     private final Recorder enqueueMicros = Latency.createRecorder();
     private final Recorder dispatchMicros = Latency.createRecorder();
     private final Map<String, Long> scheduledNanosByTaskKey = new ConcurrentHashMap<>();
+    private final int fairnessKeyCount;
     private long nextTaskIndex;
     private double dispatchP99Millis;
 
     LatencyProbe(StressClients clients, List<String> queues) {
+        this(clients, queues, 0);
+    }
+
+    LatencyProbe(StressClients clients, List<String> queues, int fairnessKeyCount) {
+        this.fairnessKeyCount = fairnessKeyCount;
         this.clients = clients;
         this.queues = queues;
     }
@@ -97,9 +103,10 @@ final class LatencyProbe {
         long index = nextTaskIndex++;
         String taskKey = TASK_KEY_PREFIX + index;
         scheduledNanosByTaskKey.put(taskKey, scheduledNanos);
+        TaskRequest task = TaskRequest.of(taskKey, "probe").withOrderingKey(taskKey);
+        if (fairnessKeyCount > 0) task = task.withFairnessKey(TASK_KEY_PREFIX + index % fairnessKeyCount);
         return clients.getClient(index / queues.size())
                 .enqueueTaskAsync(
-                        queues.get((int) (index % queues.size())),
-                        TaskRequest.of(taskKey, "probe").withOrderingKey(taskKey));
+                        queues.get((int) (index % queues.size())),task);
     }
 }

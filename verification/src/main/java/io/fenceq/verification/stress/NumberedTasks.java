@@ -37,9 +37,14 @@ final class NumberedTasks {
 
     /** All tasks of one ordering key use one client, which keeps their order. */
     CompletableFuture<EnqueueTaskResponse> enqueueTask(StressClients clients, long index) {
+        return enqueueTask(clients, index, null);
+    }
+
+    CompletableFuture<EnqueueTaskResponse> enqueueTask(StressClients clients, long index, @Nullable String fairnessKey) {
         long keyIndex = index % keyCount;
         TaskRequest task =
                 TaskRequest.of(Long.toString(index), createPayload(index)).withOrderingKey(getOrderingKey(index));
+        if (fairnessKey != null) task = task.withFairnessKey(fairnessKey);
         return clients.getClient(keyIndex / queues.size()).enqueueTaskAsync(getQueue(index), task);
     }
 

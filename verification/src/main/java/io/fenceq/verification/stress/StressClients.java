@@ -46,6 +46,10 @@ final class StressClients implements AutoCloseable {
 
     /** Creates queues that each have their own ordering group, and so their own shard. */
     List<String> createQueues(String name, int count, QueueSettings settings) {
+        return createQueues(name, count, 1, settings);
+    }
+
+    List<String> createQueues(String name, int count, int partitionCount, QueueSettings settings) {
         List<String> queues = IntStream.range(0, count)
                 .mapToObj(index -> queuePrefix + name + "." + index)
                 .toList();
@@ -53,7 +57,7 @@ final class StressClients implements AutoCloseable {
             getClient(0)
                     .createQueue(CreateQueueRequest.newBuilder()
                             .setQueue(queue)
-                            .setOrderingGroup(queue)
+                            .setOrderingGroup(queue).setPartitionCount(partitionCount)
                             .setSettings(settings)
                             .build());
         }

@@ -27,12 +27,14 @@ public record Workload(
         Api api,
         Queues queues,
         Keys keys,
-        Workers workers) {
+        Workers workers,
+        Scheduling scheduling) {
     private static final int VERSION = 1;
     private static final int MAX_SECONDS = 7 * 24 * 3600;
 
     public Workload {
         api = Objects.requireNonNullElse(api, Api.SDK); // Reports of release 0.1.0 lack the field.
+        scheduling = Objects.requireNonNullElse(scheduling, new Scheduling(0)); // So do those before 0.5.0.
         checkArgument(version == VERSION, "version is %s, but this build reads only version %s", version, VERSION);
         checkArgument(
                 name.matches("[A-Za-z0-9_-]{1,64}"), "name must be 1 to 64 of A-Z a-z 0-9 _ -, but is '%s'", name);
@@ -66,6 +68,7 @@ public record Workload(
                 api == Api.SDK || (!usesSqs && workers.unreliableCount() == 0 && workers.failureFraction() == 0),
                 "api %s needs usesSqs of false, and workers.unreliableCount and workers.failureFraction of 0",
                 api);
+        checkArgument(!usesSqs || scheduling.equals(new Scheduling(0)), "usesSqs needs the defaults of scheduling");
         checkRange("workers.poolCount", workers.poolCount(), 1, Math.min(workers.count(), queues.count()));
     }
 
@@ -153,6 +156,13 @@ public record Workload(
         }
     }
 
+    /** Half of the tasks have the first fairness key. */
+    public record Scheduling(int fairnessKeyCount) {
+        public Scheduling {
+            checkRange("scheduling.fairnessKeyCount", fairnessKeyCount, 0, 1_000_000_000);
+        }
+    }
+
     /** Returns this workload at another rate, with hot keys in proportion if it asks for that. */
     public Workload withRate(double newRate) {
         checkRange("ratePerSecond", newRate, 0.1, 10_000_000);
@@ -214,7 +224,8 @@ public record Workload(
                 api,
                 newQueues,
                 newKeys,
-                newWorkers);
+                newWorkers,
+                scheduling);
     }
 
     private static void checkRange(String field, double value, double min, double max) {

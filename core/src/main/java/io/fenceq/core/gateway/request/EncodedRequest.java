@@ -25,7 +25,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A valid enqueue of one task, with at most an ordering key, headers, a call ID and a predecessor in its queue, or a completion without a next step. It is a range of its frame's array.
+ * A valid enqueue of one task, with at most an ordering key, a fairness key, headers, a call ID and a predecessor in its queue, or a completion without a next step. It is a range of its frame's array.
  *
  * <p>This class refuses nothing. A request that it does not recognize is parsed and goes to {@link RequestValidator}.
  */
@@ -153,6 +153,7 @@ public final class EncodedRequest {
         int headerBytes = 0;
         int predecessorBytes = 0;
         int callIdBytes = 0;
+        int fairnessKeyBytes = 0;
         while (input.hasRemaining()) {
             int fieldNumber = input.readFieldNumber();
             if (!input.isLengthDelimited()) {
@@ -174,6 +175,11 @@ public final class EncodedRequest {
                 case EnqueueTaskRequest.ORDERING_KEY_FIELD_NUMBER -> {
                     orderingKeyOffset = valueOffset;
                     orderingKeyLength = valueLength;
+                }
+                case EnqueueTaskRequest.FAIRNESS_KEY_FIELD_NUMBER -> {
+                    if (!isKey(valueOffset, valueLength)) return ABSENT;
+                    // Its tag takes two bytes.
+                    fairnessKeyBytes = 1 + computeFieldSize(valueLength);
                 }
                 case EnqueueTaskRequest.PAYLOAD_FIELD_NUMBER -> payloadLength = valueLength;
                 case EnqueueTaskRequest.HEADERS_FIELD_NUMBER -> {
@@ -199,6 +205,7 @@ public final class EncodedRequest {
         return headerBytes
                 + predecessorBytes
                 + callIdBytes
+                + fairnessKeyBytes
                 + computeFieldSize(queue.length())
                 + computeFieldSize(taskKeyLength)
                 + computeFieldSize(payloadLength)

@@ -272,6 +272,7 @@ public final class RequestValidator {
             checkLength("deduplication.alternateId", deduplication.getAlternateId(), MAX_KEY_BYTES);
             checkRange("deduplication.windowMillis", deduplication.getWindowMillis(), 1, MAX_DELAY_MILLIS);
         }
+        if (task.hasFairnessKey()) checkKey("fairnessKey", task.getFairnessKey());
         if (task.hasScheduleAt()) {
             checkRange("scheduleAt", task.getScheduleAt(), 1, MAX_DUE_MILLIS);
             if (task.getDelayMillis() != 0

@@ -97,6 +97,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.taskKey = newTask.taskKey;
         record.orderingKey = newTask.orderingKey;
         record.keyRow = keyRow;
+        if (options.hasFairnessKey()) record.fairnessKey = options.getFairnessKeyBytes().toByteArray();
         record.contentDigest = contentDigest;
         record.enqueueCallId = newTask.callId;
         record.enqueueCallIdPrefix = newTask.callIdPrefix;
@@ -539,7 +540,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         TaskState previousState = task.getState();
         task.markChanged();
         switch (previousState) {
-            case READY -> partition.readyTasks.removeTask(task.getIndexPosition());
+            case READY -> partition.readyTasks.removeTask(task);
             case DELAYED, SCHEDULED -> deadlines.removeDelayedTask(task);
             case LEASED -> deadlines.removeLease(task);
             default -> {}
@@ -552,7 +553,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             partitions.moveTracker.recordMove(partition.getQueueId(), task.record.getEntryId());
         }
         switch (state) {
-            case READY -> task.isInIndexWindow = partition.readyTasks.addTask(task.getPointer());
+            case READY -> task.isInIndexWindow = partition.readyTasks.addTask(task);
             case DELAYED, SCHEDULED -> task.isInIndexWindow = deadlines.addDelayedTask(task);
             case LEASED -> deadlines.addLease(task);
             case COMPLETED, CANCELLED, BLOCKED, DEAD_LETTERED -> partition.removeBackoff(task.record.taskId);

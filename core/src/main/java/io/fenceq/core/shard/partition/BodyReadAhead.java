@@ -50,9 +50,13 @@ final class BodyReadAhead {
 
         List<IndexEntry> pointers = new ArrayList<>();
         long byteCount = 0;
+        long previousTaskId = 0;
         for (IndexEntry pointer : Iterables.concat(List.of(first), index.peekFirst(scanTaskCount))) {
+            // An index with ranks interleaves several ascending runs of task IDs.
+            if (pointer.taskId() <= previousTaskId || pointer.taskId() - first.taskId() > MAX_TASK_ID_SPAN) continue;
+            previousTaskId = pointer.taskId();
             byteCount += pointer.bodyBytes();
-            if (byteCount > MAX_BYTES_PER_SCAN || pointer.taskId() - first.taskId() > MAX_TASK_ID_SPAN) break;
+            if (byteCount > MAX_BYTES_PER_SCAN) break;
             if (TaskRow.canRestore(storage, pointer)) pointers.add(pointer);
         }
         if (pointers.size() < Math.min(MIN_TASKS_PER_SCAN, pageRows / 4 + 1)) return;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionOperations {
     /** An operation that leases one task. The task stays ready until it has ended. */
     interface PendingLease {
-        long getTaskId();
+        IndexEntry getPointer();
 
         boolean isEnded();
     }

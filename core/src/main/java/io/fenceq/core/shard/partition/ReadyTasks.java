@@ -1,5 +1,8 @@
 package io.fenceq.core.shard.partition;
 
+import io.fenceq.core.shard.row.TaskRow;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.format.IndexEntry;
@@ -16,33 +19,37 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The ready tasks of one partition, which are leased in the order of their IDs as the queue's rate limits allow. */
+/**
+ * The ready tasks of one partition, which are leased as the queue's limits allow: in the order of their IDs, or as {@link
+ * FairTasks} while any of them has a fairness key.
+ *
+ * <p>Invariant: {@link #allTasks} has every ready task, and a task has at most one rank, whose index has it too.
+ */
 public final class ReadyTasks {
     static final long NO_READY_TASK = Long.MAX_VALUE;
     static final long UNKNOWN_READY_TIME = Long.MIN_VALUE;
 
     private final Partitions partitions;
     private final QueuePartition partition;
-    private long minTaskId;
+    private final ReadyIndex allTasks;
     /** The result of {@link #getFirstReadyNanos} while no index page is in memory. */
     private long cachedFirstReadyNanos = UNKNOWN_READY_TIME;
 
     private boolean isClosed;
     private boolean isThrottled;
-    private @Nullable PagedIndex pagedIndex;
-    // Their tasks are still ready, but were taken from pagedIndex. Those that have ended are removed lazily.
-    private @Nullable PriorityQueue<PendingLease> waitingLeases;
+    private @Nullable FairTasks fairTasks;
     private @Nullable BodyReadAhead bodyReadAhead;
     private @Nullable PartitionLimiter limiter;
 
     ReadyTasks(Partitions partitions, QueuePartition partition) {
         this.partitions = partitions;
         this.partition = partition;
+        allTasks = new ReadyIndex(partition, ReadyIndex.STATE_TABLE);
     }
 
     /** Returns whether a task may be handed out now. If not, the shard's listener is told when that changes. */
     public boolean isDispatchable() {
-        if (countTasks() == 0 || partition.isPaused() || getIndex().isEmpty()) return false;
+        if (countTasks() == 0 || partition.isPaused() || findNextIndex() == null) return false;
         isThrottled = !partitions.resources.leaseBudget.admitLease(partition)
                 || (partition.hasRateLimit() && !getLimiter().isAvailable());
         if (isThrottled) partitions.resources.evictedQueues.suspendQueue(partition.getQueueId());
@@ -69,11 +76,12 @@ public final class ReadyTasks {
     }
 
     /**
-     * Leases the oldest ready task of a dispatchable partition to {@code grant}. Returns false if the task's index page
+     * Leases the next task of a dispatchable partition to {@code grant}. Returns false if the task's index page
      * or a rate limit's permit must arrive first; the shard's listener is told when that wait has ended.
      */
     public boolean leaseTask(LeaseGrant grant) {
-        PagedIndex index = getIndex();
+        ReadyIndex readyIndex = requireNonNull(findNextIndex());
+        PagedIndex index = readyIndex.getEntries();
         Permit permit = null;
         if (partition.hasRateLimit() && index.peekFirst() != null) {
             permit = getLimiter()
@@ -83,6 +91,7 @@ public final class ReadyTasks {
         IndexEntry pointer = index.takeFirst();
         if (index.needsPage()) index.loadPage(this::notifyListener);
         if (pointer == null) return false;
+        recordTurn(readyIndex, pointer);
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
         if (RecordCopies.hasCopy(pointer)) {
             if (bodyReadAhead == null) bodyReadAhead = new BodyReadAhead(partitions.storage, partition.getQueueId());
@@ -91,16 +100,12 @@ public final class ReadyTasks {
         partition.prepaidHandOuts.recordHandOut(pointer.bodyBytes());
         grant.onReserved(pointer.bodyBytes(), (1 + pointer.recordKibibytes()) << 10);
         PendingLease lease = partitions.operations.startLease(partition, pointer, grant, permit);
-        if (!lease.isEnded()) {
-            if (waitingLeases == null)
-                waitingLeases = new PriorityQueue<>(Comparator.comparingLong(PendingLease::getTaskId));
-            waitingLeases.add(lease);
-        }
+        if (!lease.isEnded()) readyIndex.addWaitingLease(lease);
         return true;
     }
 
     /**
-     * Returns how long the next task to be handed out has been ready, or 0 if there is none. If its index page is not
+     * Returns how long the task with the lowest ID has been ready, or 0 if there is none. If its index page is not
      * in memory, starts to read it and returns -1.
      */
     public long findOldestReadyMillis() {
@@ -108,15 +113,15 @@ public final class ReadyTasks {
         if (firstReadyNanos != UNKNOWN_READY_TIME)
             return computeAgeMillis(firstReadyNanos, partitions.storage.context.getNanos());
         if (isClosed) return -1;
-        PagedIndex index = getIndex();
+        PagedIndex index = allTasks.getEntries();
         if (index.needsPage()) index.loadPage(this::notifyListener);
         return index.isComplete() ? 0 : -1;
     }
 
-    /** Returns when the next task to be handed out became ready, {@link #NO_READY_TASK} or {@link #UNKNOWN_READY_TIME}. */
+    /** Returns when the task with the lowest ID became ready, {@link #NO_READY_TASK} or {@link #UNKNOWN_READY_TIME}. */
     long getFirstReadyNanos() {
         if (countTasks() == 0) return NO_READY_TASK;
-        IndexEntry first = pagedIndex == null ? null : pagedIndex.peekFirst();
+        IndexEntry first = allTasks.peekFirst();
         return first == null ? cachedFirstReadyNanos : toReadyTimeNanos(partitions.storage, first);
     }
 
@@ -133,16 +138,26 @@ public final class ReadyTasks {
         return readyTimeNanos > nowNanos ? 0 : (nowNanos - readyTimeNanos) / MILLISECOND;
     }
 
-    /** Returns whether the task is near the front. */
-    public boolean addTask(IndexEntry pointer) {
-        boolean isInWindow = getIndex().add(pointer);
+    /** Ranks a task that has become ready, and returns whether it is near the front. */
+    public boolean addTask(TaskRow task) {
+        boolean isInWindow = allTasks.addTask(task.getPointer());
+        // Beside tasks with fairness keys, those without one count as one key.
+        if (task.record.fairnessKey.length > 0 || countFairTasks() > 0) isInWindow = getFairTasks().addTask(task);
         notifyListener();
         return isInWindow;
     }
 
-    public void removeTask(IndexEntry pointer) {
+    /** Undoes {@link #leaseTask} for a task that stays ready. */
+    public void returnTask(TaskRow task) {
+        allTasks.getEntries().add(task.getPointer());
+        if (task.record.fairnessRound != 0) getFairTasks().index.getEntries().add(task.getRankedPointer());
+        notifyListener();
+    }
+
+    public void removeTask(TaskRow task) {
         cachedFirstReadyNanos = UNKNOWN_READY_TIME;
-        getIndex().remove(pointer);
+        allTasks.removeTask(task.getIndexPosition());
+        if (task.record.fairnessRound != 0) getFairTasks().removeTask(task);
     }
 
     public void notifyListener() {
@@ -158,22 +173,23 @@ public final class ReadyTasks {
     }
 
     void decode(PartitionRecord record) {
-        minTaskId = record.getMinReadyTaskId();
+        allTasks.restore(countTasks(), 0, record.getMinReadyTaskId());
+        if (record.hasFairTasks()) getFairTasks().decode(record.getFairTasks());
     }
 
     void encode(PartitionRecord.Builder record) {
-        updateMinTaskId();
-        record.setMinReadyTaskId(minTaskId);
+        checkState(allTasks.countTasks() == countTasks(), "queueId=%s has a wrong ready index", partition.getQueueId());
+        record.setMinReadyTaskId(allTasks.findMinPosition().taskId());
+        if (fairTasks != null && countFairTasks() > 0) record.setFairTasks(fairTasks.encode());
     }
 
     void close() {
-        // The last commit of a hand-over is encoded after the index is discarded.
-        updateMinTaskId();
         cachedFirstReadyNanos = getFirstReadyNanos();
+        allTasks.close();
+        if (fairTasks != null) fairTasks.index.close();
         isClosed = true;
         partitions.resources.leaseBudget.cancelWait(partition);
         closeLimiter();
-        if (pagedIndex != null) pagedIndex.discard();
     }
 
     boolean isClosed() {
@@ -184,16 +200,27 @@ public final class ReadyTasks {
         return partition.countTasks(TaskState.READY);
     }
 
-    private void updateMinTaskId() {
-        if (pagedIndex == null || isClosed) return;
-        minTaskId = countTasks() == 0 ? 0 : pagedIndex.getMinTaskId();
-        if (waitingLeases == null) return;
-        // A closing shard ends its operations, and their tasks stay ready.
-        while (partitions.operations.isShardOpen()
-                && !waitingLeases.isEmpty()
-                && waitingLeases.element().isEnded()) waitingLeases.remove();
-        if (!waitingLeases.isEmpty())
-            minTaskId = Math.min(minTaskId, waitingLeases.element().getTaskId());
+    private long countFairTasks() {
+        return fairTasks == null ? 0 : fairTasks.index.countTasks();
+    }
+
+    /** Returns the index that has the next turn, or null if all tasks are taken. */
+    private @Nullable ReadyIndex findNextIndex() {
+        boolean hasUnrankedTask = countTasks() > countFairTasks() && !allTasks.isEmpty();
+        if (fairTasks != null && !fairTasks.index.isEmpty() && !(hasUnrankedTask && fairTasks.isUnrankedTurn))
+            return fairTasks.index;
+        return hasUnrankedTask ? allTasks : null;
+    }
+
+    private void recordTurn(ReadyIndex index, IndexEntry pointer) {
+        if (fairTasks == null) return;
+        if (index.equals(fairTasks.index)) fairTasks.recordTurn(pointer);
+        else fairTasks.isUnrankedTurn = false;
+    }
+
+    private FairTasks getFairTasks() {
+        if (fairTasks == null) fairTasks = new FairTasks(partition);
+        return fairTasks;
     }
 
     private PartitionLimiter getLimiter() {
@@ -205,18 +232,5 @@ public final class ReadyTasks {
     private void closeLimiter() {
         if (limiter != null) limiter.close();
         limiter = null;
-    }
-
-    private PagedIndex getIndex() {
-        if (pagedIndex == null) {
-            byte table = RowKeys.getStateTable(TaskState.READY);
-            pagedIndex = new PagedIndex(
-                    partitions.storage,
-                    partitions.storage.resources.readyBudget,
-                    pointer -> RowKeys.forPair(table, partition.getQueueId(), pointer.taskId()),
-                    minTaskId,
-                    countTasks() == 0);
-        }
-        return pagedIndex;
     }
 }

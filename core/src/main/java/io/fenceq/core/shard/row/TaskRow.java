@@ -87,6 +87,7 @@ public final class TaskRow extends DigestRow {
     private byte @Nullable [] storedBodyKey;
     private byte @Nullable [] storedDetachedBodyKey;
     private byte @Nullable [] storedStateKey;
+    private byte @Nullable [] storedRankKey;
     private byte @Nullable [] storedSuccessorKey;
     private byte @Nullable [] storedTimerKey;
     private boolean isStoredRecordCopyable = true;
@@ -219,6 +220,11 @@ public final class TaskRow extends DigestRow {
         return createPointer(0, ByteString.EMPTY);
     }
 
+    /** Returns the entry of a ready task in the index of its rank. */
+    public IndexEntry getRankedPointer() {
+        return createPointer(record.fairnessRound, ByteString.EMPTY);
+    }
+
     /** The task is ready or a successor. */
     IndexEntry getPointerWithCopy() {
         return createPointer(0, RecordCopies.createCopy(record, storage.resources.rowEncoder));
@@ -258,7 +264,7 @@ public final class TaskRow extends DigestRow {
 
     /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
     public int getRecordKibibytes() {
-        int charCount = record.taskKey.length + record.orderingKey.length + record.history.countCharacters();
+        int charCount = record.taskKey.length + record.orderingKey.length + record.fairnessKey.length + record.history.countCharacters();
         int eventCount = record.history.size();
         int continuationCount = record.continuations.size();
         for (int index = 0; index < continuationCount; index++)
@@ -312,6 +318,7 @@ public final class TaskRow extends DigestRow {
         storedBodyKey = getBodyKey();
         storedDetachedBodyKey = getDetachedBodyKey();
         storedStateKey = getStateKey();
+        storedRankKey = getRankKey();
         storedSuccessorKey = getSuccessorKey();
         storedTimerKey = getTimerKey();
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
@@ -377,10 +384,17 @@ public final class TaskRow extends DigestRow {
 
         byte[] stateKey = getStateKey();
         boolean isReady = getState() == TaskState.READY;
-        if (moveRow(mutations, storedStateKey, stateKey) || hasNewBody || (isReady && isStoredRecordCopyable)) {
-            putEntry(mutations, requireNonNull(stateKey), isReady ? getPointerWithCopy() : getPointer());
+        boolean isEntryOutdated = hasNewBody || (isReady && isStoredRecordCopyable);
+        // Of the two entries of a ranked task, only the one by which it is usually leased has a copy of the record.
+        byte[] rankKey = getRankKey();
+        if (moveRow(mutations, storedStateKey, stateKey) || isEntryOutdated) {
+            putEntry(mutations, requireNonNull(stateKey), isReady && rankKey == null ? getPointerWithCopy() : getPointer());
         }
         storedStateKey = stateKey;
+        if (moveRow(mutations, storedRankKey, rankKey) || (isEntryOutdated && rankKey != null)) {
+            putEntry(mutations, requireNonNull(rankKey), createPointer(record.fairnessRound, RecordCopies.createCopy(record, encoder)));
+        }
+        storedRankKey = rankKey;
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
 
         byte[] successorKey = getSuccessorKey();
@@ -414,7 +428,7 @@ public final class TaskRow extends DigestRow {
     @Override
     public int countVariableBytes() {
         // A pointer may have a copy of the keys.
-        int byteCount = 2 * (record.taskKey.length + record.orderingKey.length) + record.history.countEncodedBytes();
+        int byteCount = 2 * (record.taskKey.length + record.orderingKey.length + record.fairnessKey.length) + record.history.countEncodedBytes();
         for (int index = 0; index < record.continuations.size(); index++)
             byteCount += CodedOutputStream.computeMessageSize(
                     TaskRecord.CONTINUATIONS_FIELD_NUMBER, record.continuations.get(index));
@@ -491,6 +505,12 @@ public final class TaskRow extends DigestRow {
 
     private byte @Nullable [] getStateKey() {
         return hasBody() ? RowKeys.forPair(RowKeys.getStateTable(getState()), record.queueId, getIndexId()) : null;
+    }
+
+    private byte @Nullable [] getRankKey() {
+        return record.fairnessRound == 0
+                ? null
+                : RowKeys.forRankedTask(RowKeys.FAIR_READY, record.queueId, record.fairnessRound, record.taskId);
     }
 
     private byte @Nullable [] getSuccessorKey() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PagedIndex {
     private static final int MIN_PAGE_ROWS = 4;
-    private static final IndexEntry END = IndexEntry.createPosition(Long.MAX_VALUE, Long.MAX_VALUE);
+    public static final IndexEntry END = IndexEntry.createPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /**
      * The number of entries that a set of indexes may hold, beyond a minimal page each. Backlogs without workers never
@@ -65,10 +65,15 @@ public final class PagedIndex {
             Function<IndexEntry, byte[]> toRowKey,
             long afterTaskId,
             boolean isEmpty) {
+        this(storage, budget, toRowKey, isEmpty ? END : IndexEntry.createPosition(0, afterTaskId));
+    }
+
+    /** Creates an index that has no entry before {@code minPosition}, and none at all if that is {@link #END}. */
+    public PagedIndex(ShardStorage storage, Budget budget, Function<IndexEntry, byte[]> toRowKey, IndexEntry minPosition) {
         this.storage = storage;
         this.budget = budget;
         this.toRowKey = toRowKey;
-        cursor = isEmpty ? END : IndexEntry.createPosition(0, afterTaskId);
+        cursor = minPosition;
         pageRows = getMinPageRows();
     }
 
@@ -107,9 +112,9 @@ public final class PagedIndex {
         return window.isEmpty() ? null : window.get(0);
     }
 
-    /** Returns a lower bound on the entries that are not taken, of an index that is ordered by task ID alone. */
-    public long getMinTaskId() {
-        return (window.isEmpty() ? cursor : window.get(0)).taskId();
+    /** Returns a lower bound on the entries that are not taken. */
+    public IndexEntry getMinPosition() {
+        return window.isEmpty() ? cursor : window.get(0);
     }
 
     /** Takes the first entry out of the window. The caller adds it again unless its task leaves the index. */

@@ -1,0 +1,119 @@
+package io.fenceq.core.shard.partition;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fenceq.core.format.IndexEntry;
+import io.fenceq.core.format.RowKeys;
+import io.fenceq.core.proto.ReadyIndexRecord;
+import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
+import io.fenceq.core.shard.storage.PagedIndex;
+import io.fenceq.protocol.v1.TaskState;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One order of a partition's ready tasks: all of them by task ID, or some of them by a rank and then by task ID. */
+final class ReadyIndex {
+    static final byte STATE_TABLE = RowKeys.getStateTable(TaskState.READY);
+    private static final IndexEntry START = IndexEntry.createPosition(0, 0);
+
+    private final QueuePartition partition;
+    private final byte table;
+    private long taskCount;
+    private IndexEntry minPosition = START;
+    private @Nullable PagedIndex entries;
+    // Their tasks are still ready, but were taken from entries. Those that have ended are removed lazily.
+    private @Nullable PriorityQueue<PendingLease> waitingLeases;
+
+    ReadyIndex(QueuePartition partition, byte table) {
+        this.partition = partition;
+        this.table = table;
+    }
+
+    long countTasks() {
+        return taskCount;
+    }
+
+    /** Returns whether every task has been taken. */
+    boolean isEmpty() {
+        return taskCount == 0 || getEntries().isEmpty();
+    }
+
+    /** Returns the first entry that is not taken, or null if none is in memory. */
+    @Nullable
+    IndexEntry peekFirst() {
+        return entries == null ? null : entries.peekFirst();
+    }
+
+    PagedIndex getEntries() {
+        if (entries == null) {
+            var storage = partition.getStorage();
+            entries = new PagedIndex(
+                    storage, storage.resources.readyBudget, this::toRowKey, taskCount == 0 ? PagedIndex.END : minPosition);
+        }
+        return entries;
+    }
+
+    /** Returns whether the entry is near the front. */
+    boolean addTask(IndexEntry pointer) {
+        boolean isInWindow = getEntries().add(pointer);
+        taskCount++;
+        return isInWindow;
+    }
+
+    void removeTask(IndexEntry position) {
+        checkState(taskCount > 0, "removing taskId=%s from an empty index", position.taskId());
+        getEntries().remove(position);
+        taskCount--;
+    }
+
+    void addWaitingLease(PendingLease lease) {
+        if (waitingLeases == null)
+            waitingLeases = new PriorityQueue<>(Comparator.comparing(PendingLease::getPointer, IndexEntry::comparePositions));
+        waitingLeases.add(lease);
+    }
+
+    /** Returns a lower bound on the positions of all tasks. A new owner scans from there, past the tombstones of a drain. */
+    IndexEntry findMinPosition() {
+        if (entries == null || partition.isEvicted()) return minPosition;
+        minPosition = taskCount == 0 ? START : entries.getMinPosition();
+        if (waitingLeases == null) return minPosition;
+        // A closing shard ends its operations, and their tasks stay ready.
+        while (partition.partitions.operations.isShardOpen()
+                && !waitingLeases.isEmpty()
+                && waitingLeases.element().isEnded()) waitingLeases.remove();
+        PendingLease lease = waitingLeases.peek();
+        if (lease != null && IndexEntry.comparePositions(lease.getPointer(), minPosition) < 0)
+            minPosition = lease.getPointer();
+        return minPosition;
+    }
+
+    void restore(long storedCount, long minRank, long minTaskId) {
+        taskCount = storedCount;
+        if (storedCount > 0) minPosition = IndexEntry.createPosition(minRank, minTaskId);
+    }
+
+    void decode(ReadyIndexRecord record) {
+        restore(record.getTaskCount(), record.getMinRank(), record.getMinTaskId());
+    }
+
+    ReadyIndexRecord.Builder encode() {
+        IndexEntry position = findMinPosition();
+        return ReadyIndexRecord.newBuilder()
+                .setTaskCount(taskCount)
+                .setMinRank(position.dueMillis())
+                .setMinTaskId(position.taskId());
+    }
+
+    void close() {
+        // The last commit of a hand-over is encoded after the entries are discarded.
+        minPosition = findMinPosition();
+        if (entries != null) entries.discard();
+    }
+
+    private byte[] toRowKey(IndexEntry position) {
+        return table == STATE_TABLE
+                ? RowKeys.forPair(table, partition.getQueueId(), position.taskId())
+                : RowKeys.forRankedTask(table, partition.getQueueId(), position.dueMillis(), position.taskId());
+    }
+}

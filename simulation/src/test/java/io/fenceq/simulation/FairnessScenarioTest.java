@@ -1,0 +1,112 @@
+package io.fenceq.simulation;
+
+import static io.fenceq.simulation.runtime.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.LeasedTask;
+import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.Response;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each letter is a task and its fairness key, and "-" is a task without one. Index pages have 2 rows. */
+class FairnessScenarioTest {
+    enum Event {
+        NONE,
+        TAKEOVER,
+        EVICTION
+    }
+
+    private Scenario scenario = new Scenario(1);
+    private int taskCount;
+
+    @ParameterizedTest
+    @EnumSource(Event.class)
+    void servesFairnessKeysInTurn(Event event) {
+        if (event == Event.EVICTION) scenario = Scenario.createBeyondPartitionLimit(1);
+        scenario.cluster.getCheckers().startStarvationCheck();
+        enqueueTasks("a".repeat(30));
+        assertEquals("aaaaa", completeTasks(5));
+        if (event == Event.TAKEOVER) scenario.crashOwner();
+        if (event == Event.EVICTION) {
+            // The next partition of a pool stays in memory until the pool has closed.
+            scenario.scheduler.runFor(15 * SECOND);
+            for (int index = 0; index < 10; index++) scenario.createQueueWithTasks("other" + index, 1);
+            scenario.scheduler.runFor(SECOND);
+        }
+        enqueueTasks("aabbb--c");
+        // A partition that is read again continues before its first round.
+        assertEquals(event == Event.NONE ? "" : "a", completeTasks(event == Event.NONE ? 0 : 1));
+        assertEquals("ab-cab-abaaa", completeTasks(12));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesFairnessKeysBesideEarlierBacklogWithoutKeys(boolean hasTakeover) {
+        enqueueTasks("-".repeat(20) + "aaabb");
+        if (hasTakeover) scenario.crashOwner();
+        assertEquals(hasTakeover ? "-aba-ba---" : "a-ba-ba---", completeTasks(10));
+        assertEquals("-".repeat(15), completeTasks(15));
+    }
+
+    @Test
+    void servesBatchWhileNewKeysArrive() {
+        enqueueTasks("a".repeat(10) + "b");
+        var keys = new StringBuilder();
+        for (char key = 'c'; key <= 'l'; key++) {
+            enqueueTasks(String.valueOf(key));
+            keys.append(completeTasks(1));
+        }
+        assertEquals("abcadefagh", keys.toString());
+    }
+
+    @Test
+    void ranksDelayedTasksWhenTheyBecomeReady() {
+        for (int index = 0; index < 20; index++) {
+            Request.Builder enqueue = createEnqueue("a");
+            enqueue.getEnqueueTaskBuilder().setDelayMillis(10_000);
+            assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
+        }
+        enqueueTasks("b".repeat(30));
+        assertEquals("b".repeat(25), completeTasks(25));
+        scenario.scheduler.runFor(11 * SECOND);
+        assertEquals("ababab", completeTasks(6));
+    }
+
+    @Test
+    void keepsOrderOfOrderingKeyAcrossFairnessKeys() {
+        enqueueTasks("aaaa");
+        Request.Builder successor = createEnqueue("b");
+        successor.getEnqueueTaskBuilder().setOrderingKey("a3");
+        assertTrue(scenario.call(scenario.getOwner(), successor).hasEnqueueTask());
+        assertEquals("aaaab", completeTasks(5));
+    }
+
+    private Request.Builder createEnqueue(String fairnessKey) {
+        String taskKey = fairnessKey + taskCount++;
+        Request.Builder enqueue = Scenario.createEnqueue(taskKey, taskKey);
+        if (!fairnessKey.equals("-")) enqueue.getEnqueueTaskBuilder().setFairnessKey(fairnessKey);
+        return enqueue;
+    }
+
+    private void enqueueTasks(String fairnessKeys) {
+        for (int index = 0; index < fairnessKeys.length(); index++) {
+            Request.Builder enqueue = createEnqueue(fairnessKeys.substring(index, index + 1));
+            assertTrue(scenario.call(scenario.getOwner(), enqueue).hasEnqueueTask());
+        }
+    }
+
+    private String completeTasks(int count) {
+        var keys = new StringBuilder();
+        for (int index = 0; index < count; index++) {
+            LeasedTask task = scenario.leaseTask();
+            keys.append(task.getTaskKey().charAt(0));
+            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task)).hasCompleteTask());
+        }
+        return keys.toString();
+    }
+}

@@ -30,6 +30,8 @@ class BenchCommandTest extends CheckedCommands {
                     overload + " --cases ALL_QUEUES,FLOODS,LARGE_TASKS,RETRY_STORM,BACKLOG --isolation-seconds 1"
                             + " --flood-counts 3,10 --failing-tasks 1000 --backlog-rate 1000");
             assertTrue(output.contains("3.0 times capacity"), output);
+            output = runCommand(0, "bench fairness --data-dir DIR --tasks 2000 --probe-seconds 1");
+            assertTrue(output.contains("Batch of 2,000 tasks"), output);
             String repeats = "bench repeats --data-dir DIR --tasks 100";
             output = runCommand(0, repeats);
             assertTrue(output.contains("Completed 100 tasks"), output);

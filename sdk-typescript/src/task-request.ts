@@ -27,7 +27,14 @@ export interface TaskRequest {
 export type StepRequest = Pick<TaskRequest, "payload" | "headers" | "delayMillis" | "traceContext">;
 
 export const STEP_FIELDS: readonly (keyof StepRequest)[] = ["payload", "headers", "delayMillis", "traceContext"];
-const TASK_FIELDS: readonly (keyof TaskRequest)[] = ["taskKey", "orderingKey", "fairnessKey", ...STEP_FIELDS, "runAt", "scheduleAt"];
+const TASK_FIELDS: readonly (keyof TaskRequest)[] = [
+  "taskKey",
+  "orderingKey",
+  "fairnessKey",
+  ...STEP_FIELDS,
+  "runAt",
+  "scheduleAt",
+];
 const API_FIELD_PATTERN = new RegExp(`^(${TASK_FIELDS.join("|")}|deduplication|useSharedDelay)$`, "i");
 
 /** Exceeds the tags, lengths and numbers of an encoded task, or of one header. */

@@ -61,7 +61,11 @@ class HttpBadInputTest {
                         "{'taskKey':'a','payload':'','orderingKey':'" + "k".repeat(513) + "'}",
                         "orderingKey"),
                 arguments("POST", TASKS, "{'taskKey':'a','payload':'','fairnessKey':''}", "fairnessKey"),
-                arguments("POST", TASKS, "{'taskKey':'a','payload':'','fairnessKey':'" + "k".repeat(513) + "'}", "fairnessKey"),
+                arguments(
+                        "POST",
+                        TASKS,
+                        "{'taskKey':'a','payload':'','fairnessKey':'" + "k".repeat(513) + "'}",
+                        "fairnessKey"),
                 arguments("POST", TASKS, "{'taskKey':'a','payload':'','orderKey':'k'}", "orderKey"),
                 arguments("POST", TASKS, "{'task_key':'a','payload':''}", "task_key"),
                 arguments("POST", TASKS, "{'taskKey':'a','taskKey':'b','payload':''}", "taskKey"),

@@ -4,10 +4,8 @@ import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.protocol.v1.Response;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -105,7 +103,8 @@ class FairnessScenarioTest {
         for (int index = 0; index < count; index++) {
             LeasedTask task = scenario.leaseTask();
             keys.append(task.getTaskKey().charAt(0));
-            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task)).hasCompleteTask());
+            assertTrue(scenario.call(scenario.getOwner(), Scenario.createCompletion(task))
+                    .hasCompleteTask());
         }
         return keys.toString();
     }

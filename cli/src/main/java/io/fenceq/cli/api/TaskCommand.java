@@ -173,6 +173,7 @@ public final class TaskCommand {
         @Option(names = "--after-queue", paramLabel = "QUEUE", description = "The queue of --after, if it is another.")
         @Nullable
         String predecessorQueue;
+
         @Option(names = "--fairness-key", paramLabel = "KEY", description = "Ready tasks take turns by this key.")
         @Nullable
         String fairnessKey;

@@ -69,7 +69,8 @@ public final class Checkers {
         state = new CommittedState(store::getLease, store.getLayout().getShardCount());
         state.addKnownQueuesAndEnqueues(previous.state);
         noStarvedQueue = new NoStarvedQueue(state, scheduler);
-        invariants = List.of(new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue, fairTurns);
+        invariants = List.of(
+                new ConsistentRows(), new PerKeyOrder(state), new NoSkippedTask(state), noStarvedQueue, fairTurns);
         store.setCommitListener(this::checkCommit);
     }
 

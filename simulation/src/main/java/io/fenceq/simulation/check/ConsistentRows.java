@@ -1,9 +1,9 @@
 package io.fenceq.simulation.check;
 
-import com.google.common.primitives.Longs;
 import static io.fenceq.simulation.check.Violation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;

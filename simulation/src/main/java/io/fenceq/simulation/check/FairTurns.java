@@ -54,7 +54,9 @@ final class FairTurns implements Invariant {
             checkInvariant(
                     record.getFairnessKey().equals(task.request.getFairnessKey()), "%s has a wrong fairnessKey", task);
             checkInvariant(
-                    record.getFairnessRound() == 0 ? !isReady || record.getFairnessKey().isEmpty() : isReady,
+                    record.getFairnessRound() == 0
+                            ? !isReady || record.getFairnessKey().isEmpty()
+                            : isReady,
                     "%s has fairnessRound=%s",
                     task,
                     record.getFairnessRound());
@@ -68,7 +70,8 @@ final class FairTurns implements Invariant {
     }
 
     /** Checks the record of the index of the tasks whose rank is not 0. */
-    static void checkIndex(CommittedShard shard, long queueId, ReadyIndexRecord index, ToLongFunction<TaskRecord> toRank) {
+    static void checkIndex(
+            CommittedShard shard, long queueId, ReadyIndexRecord index, ToLongFunction<TaskRecord> toRank) {
         IndexEntry minPosition = IndexEntry.createPosition(index.getMinRank(), index.getMinTaskId());
         int taskCount = 0;
         for (CommittedTask task : shard.liveTasks) {
@@ -76,13 +79,15 @@ final class FairTurns implements Invariant {
             if (task.record.getQueueId() != queueId || rank == 0) continue;
             taskCount++;
             checkInvariant(
-                    IndexEntry.comparePositions(IndexEntry.createPosition(rank, task.record.getTaskId()), minPosition) >= 0,
+                    IndexEntry.comparePositions(IndexEntry.createPosition(rank, task.record.getTaskId()), minPosition)
+                            >= 0,
                     "%s with rank=%s is before the start of its index: %s",
                     task,
                     rank,
                     index);
         }
-        checkInvariant(taskCount == index.getTaskCount(), "queueId=%s has %s ranked tasks: %s", queueId, taskCount, index);
+        checkInvariant(
+                taskCount == index.getTaskCount(), "queueId=%s has %s ranked tasks: %s", queueId, taskCount, index);
     }
 
     private static void checkTurns(List<AppliedCommit.TaskChange> changes, ShardKeys keys) {

@@ -91,7 +91,10 @@ final class QueueSet {
                 .setPayload(ByteString.copyFromUtf8(taskKey.repeat(scheduler.drawElement(List.of(0, 1, 1, 1, 20)))));
         if (scheduler.drawChance(0.8)) task.setOrderingKey(drawOrderingKey());
         if (scheduler.drawChance(fairnessKeyRate))
-            task.setFairnessKey(scheduler.drawChance(0.8) ? "batch" : "merchant" + scheduler.getRandom().nextInt(3));
+            task.setFairnessKey(
+                    scheduler.drawChance(0.8)
+                            ? "batch"
+                            : "merchant" + scheduler.getRandom().nextInt(3));
         if (scheduler.drawChance(0.1)) task.putHeaders("origin", taskKey);
         if (scheduler.drawChance(delayRate)) {
             long delayMillis = scheduler.drawNanos(MILLI, SECOND) / MILLI;

@@ -13,7 +13,10 @@ final class FairnessCommand extends StressCommand {
     @Option(names = "--tasks", paramLabel = "N", description = "The size of the batch.")
     int taskCount = 200_000;
 
-    @Option(names = "--fill-rate", paramLabel = "N", description = "Enqueue at most this many tasks per second; 0 is no limit.")
+    @Option(
+            names = "--fill-rate",
+            paramLabel = "N",
+            description = "Enqueue at most this many tasks per second; 0 is no limit.")
     int fillTasksPerSecond;
 
     @Option(names = "--partitions", paramLabel = "N", description = "The partitions of the queue.")
@@ -25,7 +28,10 @@ final class FairnessCommand extends StressCommand {
     @Option(names = "--handler-millis", paramLabel = "N", description = "The duration of each task.")
     int handlerMillis = 20;
 
-    @Option(names = "--probe-seconds", paramLabel = "N", description = "The length of the measurement before the batch.")
+    @Option(
+            names = "--probe-seconds",
+            paramLabel = "N",
+            description = "The length of the measurement before the batch.")
     int probeSeconds = 10;
 
     @Option(names = "--no-fairness-keys", description = "Enqueue all tasks without fairness keys, for comparison.")
@@ -34,7 +40,13 @@ final class FairnessCommand extends StressCommand {
     @Override
     void runBenchmark(RunningCluster cluster, Consumer<String> output) throws IOException, InterruptedException {
         var options = new FairnessRun.Options(
-                taskCount, fillTasksPerSecond, partitionCount, slotCount, handlerMillis, probeSeconds, !omitsFairnessKeys);
+                taskCount,
+                fillTasksPerSecond,
+                partitionCount,
+                slotCount,
+                handlerMillis,
+                probeSeconds,
+                !omitsFairnessKeys);
         FairnessRun.run(options, cluster, output);
     }
 }

@@ -7,7 +7,6 @@ import static io.fenceq.verification.load.ScenarioQueue.checkEqual;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
-import io.fenceq.protocol.v1.TaskState;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,7 +30,8 @@ final class SchedulingScenarios {
     }
 
     /** Requires a lease of {@code taskKey} among the next {@code leaseCount}. A fault may lose its hand-out. */
-    private static void checkLeasedWithin(ScenarioQueue queue, String taskKey, int leaseCount) throws InterruptedException {
+    private static void checkLeasedWithin(ScenarioQueue queue, String taskKey, int leaseCount)
+            throws InterruptedException {
         for (int count = 0; count < leaseCount; ) {
             for (LeasedTask task : queue.leaseTasks(1)) {
                 queue.completeTask(task);

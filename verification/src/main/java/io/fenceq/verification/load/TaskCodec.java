@@ -92,7 +92,10 @@ final class TaskCodec {
     }
 
     private String getFairnessKey(TaskDescription task) {
-        return "merchant-" + (task.index() % 2 == 0 ? 0 : task.index() / 2 % workload.scheduling().fairnessKeyCount());
+        return "merchant-"
+                + (task.index() % 2 == 0
+                        ? 0
+                        : task.index() / 2 % workload.scheduling().fairnessKeyCount());
     }
 
     TaskRequest createRequest(TaskDescription task) {

@@ -67,7 +67,8 @@ public final class FairnessRun {
                 var workerClients = new StressClients(addresses, CALL_TIMEOUT);
                 var probeClients = new StressClients(addresses, CALL_TIMEOUT)) {
             List<StressClients> clients = List.of(batchClients, workerClients, probeClients);
-            new FairnessRun(options, clients, "warm-up").runSteps(Math.min(options.taskCount, MAX_WARM_UP_TASKS), text -> {});
+            new FairnessRun(options, clients, "warm-up")
+                    .runSteps(Math.min(options.taskCount, MAX_WARM_UP_TASKS), text -> {});
             new FairnessRun(options, clients, "payouts").runSteps(options.taskCount, output);
         }
     }

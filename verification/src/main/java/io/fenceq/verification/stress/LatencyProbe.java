@@ -106,7 +106,6 @@ final class LatencyProbe {
         TaskRequest task = TaskRequest.of(taskKey, "probe").withOrderingKey(taskKey);
         if (fairnessKeyCount > 0) task = task.withFairnessKey(TASK_KEY_PREFIX + index % fairnessKeyCount);
         return clients.getClient(index / queues.size())
-                .enqueueTaskAsync(
-                        queues.get((int) (index % queues.size())),task);
+                .enqueueTaskAsync(queues.get((int) (index % queues.size())), task);
     }
 }

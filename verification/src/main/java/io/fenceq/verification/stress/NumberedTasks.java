@@ -40,7 +40,8 @@ final class NumberedTasks {
         return enqueueTask(clients, index, null);
     }
 
-    CompletableFuture<EnqueueTaskResponse> enqueueTask(StressClients clients, long index, @Nullable String fairnessKey) {
+    CompletableFuture<EnqueueTaskResponse> enqueueTask(
+            StressClients clients, long index, @Nullable String fairnessKey) {
         long keyIndex = index % keyCount;
         TaskRequest task =
                 TaskRequest.of(Long.toString(index), createPayload(index)).withOrderingKey(getOrderingKey(index));

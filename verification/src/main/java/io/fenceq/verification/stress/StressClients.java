@@ -57,7 +57,8 @@ final class StressClients implements AutoCloseable {
             getClient(0)
                     .createQueue(CreateQueueRequest.newBuilder()
                             .setQueue(queue)
-                            .setOrderingGroup(queue).setPartitionCount(partitionCount)
+                            .setOrderingGroup(queue)
+                            .setPartitionCount(partitionCount)
                             .setSettings(settings)
                             .build());
         }

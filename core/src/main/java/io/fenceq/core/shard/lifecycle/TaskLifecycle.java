@@ -97,7 +97,8 @@ public final class TaskLifecycle implements DeadlineHandler {
         record.taskKey = newTask.taskKey;
         record.orderingKey = newTask.orderingKey;
         record.keyRow = keyRow;
-        if (options.hasFairnessKey()) record.fairnessKey = options.getFairnessKeyBytes().toByteArray();
+        if (options.hasFairnessKey())
+            record.fairnessKey = options.getFairnessKeyBytes().toByteArray();
         record.contentDigest = contentDigest;
         record.enqueueCallId = newTask.callId;
         record.enqueueCallIdPrefix = newTask.callIdPrefix;

@@ -43,7 +43,8 @@ final class FairTasks {
     /** Gives the task its round, and returns whether it is near the front. */
     boolean addTask(TaskRow task) {
         long keyHash = hashKey(task);
-        long keyRound = keyHash == lastKeyHash && lastRound > 0 ? lastRound : lastRounds.getLastRound(keyHash ^ cacheSalt);
+        long keyRound =
+                keyHash == lastKeyHash && lastRound > 0 ? lastRound : lastRounds.getLastRound(keyHash ^ cacheSalt);
         long round = Math.max(currentRound, keyRound) + 1;
         if (round > lastRound) {
             if (keyHash != lastKeyHash) {
@@ -92,6 +93,8 @@ final class FairTasks {
     }
 
     private static long hashKey(TaskRow task) {
-        return Hashing.farmHashFingerprint64().hashBytes(task.record.fairnessKey).asLong();
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(task.record.fairnessKey)
+                .asLong();
     }
 }

@@ -49,7 +49,10 @@ final class ReadyIndex {
         if (entries == null) {
             var storage = partition.getStorage();
             entries = new PagedIndex(
-                    storage, storage.resources.readyBudget, this::toRowKey, taskCount == 0 ? PagedIndex.END : minPosition);
+                    storage,
+                    storage.resources.readyBudget,
+                    this::toRowKey,
+                    taskCount == 0 ? PagedIndex.END : minPosition);
         }
         return entries;
     }
@@ -69,7 +72,8 @@ final class ReadyIndex {
 
     void addWaitingLease(PendingLease lease) {
         if (waitingLeases == null)
-            waitingLeases = new PriorityQueue<>(Comparator.comparing(PendingLease::getPointer, IndexEntry::comparePositions));
+            waitingLeases =
+                    new PriorityQueue<>(Comparator.comparing(PendingLease::getPointer, IndexEntry::comparePositions));
         waitingLeases.add(lease);
     }
 

@@ -1,22 +1,19 @@
 package io.fenceq.core.shard.partition;
 
-import io.fenceq.core.shard.row.TaskRow;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 import static io.fenceq.core.common.Context.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.format.IndexEntry;
 import io.fenceq.core.format.RecordCopies;
-import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.PartitionRecord;
 import io.fenceq.core.ratelimit.PartitionLimiter;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
 import io.fenceq.core.shard.partition.PartitionOperations.PendingLease;
+import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.core.shard.storage.PagedIndex;
 import io.fenceq.core.shard.storage.ShardStorage;
 import io.fenceq.protocol.v1.TaskState;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +139,8 @@ public final class ReadyTasks {
     public boolean addTask(TaskRow task) {
         boolean isInWindow = allTasks.addTask(task.getPointer());
         // Beside tasks with fairness keys, those without one count as one key.
-        if (task.record.fairnessKey.length > 0 || countFairTasks() > 0) isInWindow = getFairTasks().addTask(task);
+        if (task.record.fairnessKey.length > 0 || countFairTasks() > 0)
+            isInWindow = getFairTasks().addTask(task);
         notifyListener();
         return isInWindow;
     }

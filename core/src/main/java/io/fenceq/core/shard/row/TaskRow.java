@@ -264,7 +264,10 @@ public final class TaskRow extends DigestRow {
 
     /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
     public int getRecordKibibytes() {
-        int charCount = record.taskKey.length + record.orderingKey.length + record.fairnessKey.length + record.history.countCharacters();
+        int charCount = record.taskKey.length
+                + record.orderingKey.length
+                + record.fairnessKey.length
+                + record.history.countCharacters();
         int eventCount = record.history.size();
         int continuationCount = record.continuations.size();
         for (int index = 0; index < continuationCount; index++)
@@ -388,11 +391,17 @@ public final class TaskRow extends DigestRow {
         // Of the two entries of a ranked task, only the one by which it is usually leased has a copy of the record.
         byte[] rankKey = getRankKey();
         if (moveRow(mutations, storedStateKey, stateKey) || isEntryOutdated) {
-            putEntry(mutations, requireNonNull(stateKey), isReady && rankKey == null ? getPointerWithCopy() : getPointer());
+            putEntry(
+                    mutations,
+                    requireNonNull(stateKey),
+                    isReady && rankKey == null ? getPointerWithCopy() : getPointer());
         }
         storedStateKey = stateKey;
         if (moveRow(mutations, storedRankKey, rankKey) || (isEntryOutdated && rankKey != null)) {
-            putEntry(mutations, requireNonNull(rankKey), createPointer(record.fairnessRound, RecordCopies.createCopy(record, encoder)));
+            putEntry(
+                    mutations,
+                    requireNonNull(rankKey),
+                    createPointer(record.fairnessRound, RecordCopies.createCopy(record, encoder)));
         }
         storedRankKey = rankKey;
         isStoredRecordCopyable = RecordCopies.isCopyable(record);
@@ -428,7 +437,8 @@ public final class TaskRow extends DigestRow {
     @Override
     public int countVariableBytes() {
         // A pointer may have a copy of the keys.
-        int byteCount = 2 * (record.taskKey.length + record.orderingKey.length + record.fairnessKey.length) + record.history.countEncodedBytes();
+        int byteCount = 2 * (record.taskKey.length + record.orderingKey.length + record.fairnessKey.length)
+                + record.history.countEncodedBytes();
         for (int index = 0; index < record.continuations.size(); index++)
             byteCount += CodedOutputStream.computeMessageSize(
                     TaskRecord.CONTINUATIONS_FIELD_NUMBER, record.continuations.get(index));

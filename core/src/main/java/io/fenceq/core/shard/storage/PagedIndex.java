@@ -69,7 +69,8 @@ public final class PagedIndex {
     }
 
     /** Creates an index that has no entry before {@code minPosition}, and none at all if that is {@link #END}. */
-    public PagedIndex(ShardStorage storage, Budget budget, Function<IndexEntry, byte[]> toRowKey, IndexEntry minPosition) {
+    public PagedIndex(
+            ShardStorage storage, Budget budget, Function<IndexEntry, byte[]> toRowKey, IndexEntry minPosition) {
         this.storage = storage;
         this.budget = budget;
         this.toRowKey = toRowKey;

@@ -15,7 +15,6 @@ import io.fenceq.simulation.runtime.Network;
 import io.fenceq.simulation.runtime.Node;
 import io.fenceq.store.Member;
 import io.fenceq.store.Store;
-import io.fenceq.store.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -106,8 +105,7 @@ class ManyBrokersScenarioTest {
         scenario.scheduler.runFor(200 * MILLI);
         assertEquals(1, subscribedOwners.size(), subscribedOwners::toString);
         long packetsPerPool = (network.getPacketCount() - firstPacketCount) / BROKER_COUNT;
-        KnownIssue.expectFailure(
-                "packetsPerPool", () -> assertTrue(packetsPerPool < BROKER_COUNT, "packetsPerPool=" + packetsPerPool));
+        assertTrue(packetsPerPool < BROKER_COUNT, "packetsPerPool=" + packetsPerPool);
     }
 
     @Test

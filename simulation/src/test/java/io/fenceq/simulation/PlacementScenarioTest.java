@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.fenceq.core.membership.BrokerLocation;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import java.util.ArrayList;
@@ -80,6 +81,20 @@ class PlacementScenarioTest {
                         .map(Multiset.Entry::getCount)
                         .sorted()
                         .toList());
+    }
+
+    @Test
+    void spreadsHotShardsInProportionToCapacity() {
+        scenario.cluster.getBroker("broker-2").getNode().kill();
+        scenario.cluster.startBroker("broker-2", new BrokerLocation("", 0, 1, /* coreCount= */ 2));
+        applyLoad(List.of(), 10_000);
+        List<Integer> hotShards = listShards("broker-0").subList(0, 8);
+
+        applyLoad(hotShards, 25_000);
+
+        Multiset<String> owners = HashMultiset.create();
+        hotShards.forEach(shard -> owners.add(getOwnerName(shard)));
+        assertEquals(List.of(2, 2, 4), List.of(owners.count("broker-0"), owners.count("broker-1"), owners.count("broker-2")));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.simulation.cluster.SimulatedBroker;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -64,6 +65,28 @@ class RouteHintScenarioTest {
     }
 
     @Test
+    void readsAheadFromTheMissedNamespaceAndWrapsAround() {
+        var settings = new LocalityProbe.Settings();
+        settings.queueCount = 900;
+        settings.partitionCount = 1;
+        settings.poolCount = 3;
+        settings.producerCount = 0;
+        var probe = new LocalityProbe(settings);
+        SimulatedBroker broker = probe.cluster.getBrokers().get(0);
+        List<String> hintedQueues = new ArrayList<>();
+        LinkListener<ClientFrame> stream = openProducerStream(broker, Principal.ANONYMOUS, hintedQueues);
+
+        // Each read of a page needs misses, so the producer goes on to the namespaces that follow in the scan.
+        for (int poolIndex : List.of(1, 2, 0)) {
+            for (int index = 299; index >= 240; index--)
+                enqueueTask(probe, broker, stream, "pool-" + poolIndex + ".queue-" + (3 * index + poolIndex));
+            if (poolIndex == 1) assertTrue(hintedQueues.stream().noneMatch(queue -> queue.startsWith("pool-0.")));
+        }
+
+        assertEquals(900, Set.copyOf(hintedQueues).size());
+    }
+
+    @Test
     void sendsRoutesOfUnusedQueuesOnlyWithinProducersReach() {
         var settings = new LocalityProbe.Settings();
         settings.queueCount = 400;
@@ -74,7 +97,17 @@ class RouteHintScenarioTest {
         SimulatedBroker broker = probe.cluster.getBrokers().get(0);
         Set<String> hintedQueues = new HashSet<>();
         var principal = new Principal("producer", "ID", Set.of(Action.PRODUCE), List.of("pool-1.*"));
-        LinkListener<ClientFrame> stream = broker.drawGateway().acceptClient(principal, new Link<>() {
+        LinkListener<ClientFrame> stream = openProducerStream(broker, principal, hintedQueues);
+        List<String> ownQueues = IntStream.range(0, 200)
+                .mapToObj(index -> "pool-1.queue-" + (2 * index + 1))
+                .toList();
+        for (String queue : ownQueues.subList(0, 100)) enqueueTask(probe, broker, stream, queue);
+
+        assertEquals(Set.copyOf(ownQueues), hintedQueues);
+    }
+
+    private static LinkListener<ClientFrame> openProducerStream(SimulatedBroker broker, Principal principal, Collection<String> hintedQueues) {
+        return broker.drawGateway().acceptClient(principal, new Link<>() {
             @Override
             public void send(ServerFrame frame) {
                 frame.getQueueShardsList().forEach(shards -> hintedQueues.add(shards.getQueue()));
@@ -83,10 +116,9 @@ class RouteHintScenarioTest {
             @Override
             public void close() {}
         });
-        List<String> ownQueues = IntStream.range(0, 200)
-                .mapToObj(index -> "pool-1.queue-" + (2 * index + 1))
-                .toList();
-        for (String queue : ownQueues.subList(0, 100)) {
+    }
+
+    private static void enqueueTask(LocalityProbe probe, SimulatedBroker broker, LinkListener<ClientFrame> stream, String queue) {
             Request.Builder request = Scenario.createEnqueue("account", queue);
             request.getEnqueueTaskBuilder().setQueue(queue);
             var unusedCheck = probe.cluster.getCheckers().observeRequest("producer", request.build());
@@ -96,8 +128,5 @@ class RouteHintScenarioTest {
                     .build();
             broker.getNode().run(() -> stream.onFrame(frame));
             probe.scheduler.runFor(200 * MILLI);
-        }
-
-        assertEquals(Set.copyOf(ownQueues), hintedQueues);
     }
 }

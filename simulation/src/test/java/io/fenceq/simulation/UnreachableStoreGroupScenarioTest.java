@@ -2,8 +2,10 @@ package io.fenceq.simulation;
 
 import static io.fenceq.simulation.runtime.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.fenceq.core.BrokerCore;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import java.util.List;
@@ -59,6 +61,28 @@ class UnreachableStoreGroupScenarioTest {
         assertTrue(scenario.cluster.isSettled());
         assertEquals(ownerNames, listOwnerNames());
         assertQueuesWork("after");
+    }
+
+    @Test
+    void keepsANewBrokerInStandbyUntilItHasReachedAllGroups() {
+        BrokerCore core = startBrokerWhileAGroupIsUnavailable();
+        scenario.scheduler.runFor(8 * SECOND);
+        assertEquals(0, core.getStatus().assignedShardCount());
+        assertFalse(core.isReady());
+
+        scenario.store.setGroupAvailable(1, true);
+        assertTrue(scenario.scheduler.runUntil(core::isReady, SECOND));
+    }
+
+    @Test
+    void endsTheStandbyAlthoughAGroupStaysUnavailable() {
+        assertTrue(scenario.scheduler.runUntil(startBrokerWhileAGroupIsUnavailable()::isReady, 11 * SECOND));
+    }
+
+    private BrokerCore startBrokerWhileAGroupIsUnavailable() {
+        scenario.store.setGroupAvailable(1, false);
+        scenario.cluster.startBroker("new");
+        return scenario.cluster.getBroker("new").getCore();
     }
 
     /** Creates a queue in each shard, and enqueues into it. A creation is tried twice. */

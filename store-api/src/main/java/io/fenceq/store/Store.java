@@ -50,6 +50,11 @@ public interface Store extends AutoCloseable {
         return true;
     }
 
+    /** Returns false while this client knows no leader of some group, as just after its start or after a network partition. */
+    default boolean hasReachedAllGroups() {
+        return true;
+    }
+
     /** Returns the highest wall-clock time among the reachable nodes of {@code group}, or 0 if none has reported it. */
     default long getWallMillis(int group) {
         return 0;

@@ -43,9 +43,6 @@ public record BrokerConfig(
     private static final Pattern WILDCARD_HOST_PATTERN = Pattern.compile("[0.:]+");
     private static final int MAX_CLIENT_THREAD_COUNT = 256;
     private static final int MAX_DEFAULT_THREAD_COUNT = 4;
-    /** For one client thread and one owner thread, which leaves a core to a store node. */
-    private static final int CORES_PER_THREAD = 3;
-
     private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(10);
 
     public BrokerConfig {
@@ -107,7 +104,7 @@ public record BrokerConfig(
 
     /** The default threads are few, because each wake-up costs more CPU than the messages that it handles. */
     public static int computeClientThreadCount(int coreCount) {
-        return Ints.constrainToRange(coreCount / CORES_PER_THREAD, 1, MAX_DEFAULT_THREAD_COUNT);
+        return Ints.constrainToRange(coreCount / OwnerThread.CORES_PER_THREAD, 1, MAX_DEFAULT_THREAD_COUNT);
     }
 
     /** A task over HTTP costs its gateway about three times as much as its owner. */
@@ -118,7 +115,7 @@ public record BrokerConfig(
 
     /** A task costs its owner about twice as much as its gateway. */
     public static int computeOwnerThreadCount(int coreCount) {
-        return Math.min(IntMath.divide(coreCount, CORES_PER_THREAD, RoundingMode.UP), MAX_DEFAULT_THREAD_COUNT);
+        return Math.min(IntMath.divide(coreCount, OwnerThread.CORES_PER_THREAD, RoundingMode.UP), MAX_DEFAULT_THREAD_COUNT);
     }
 
     public static long getDefaultBufferBudgetBytes() {

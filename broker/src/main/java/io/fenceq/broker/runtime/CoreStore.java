@@ -54,6 +54,11 @@ final class CoreStore implements Store {
     }
 
     @Override
+    public boolean hasReachedAllGroups() {
+        return store.hasReachedAllGroups();
+    }
+
+    @Override
     public long getWallMillis(int group) {
         return store.getWallMillis(group);
     }

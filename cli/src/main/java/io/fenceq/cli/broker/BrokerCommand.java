@@ -162,7 +162,7 @@ public final class BrokerCommand implements Callable<Integer> {
                         clientThreadCount == null ? BrokerConfig.computeHttpThreadCount(coreCount) : 0),
                 BrokerConfig.getDefaultBufferBudgetBytes(),
                 Duration.ofMillis(batchMillis),
-                parseLocation(),
+                parseLocation(coreCount),
                 requireNonNullElse(
                         ownerThreadCount,
                         location.database() == null ? BrokerConfig.computeOwnerThreadCount(coreCount) : 1),
@@ -179,10 +179,10 @@ public final class BrokerCommand implements Callable<Integer> {
         });
     }
 
-    private BrokerLocation parseLocation() {
+    private BrokerLocation parseLocation(int coreCount) {
         if (!Strings.isNullOrEmpty(zone)) NodeNames.checkName("zone", zone);
         ReplicaSet set = preferredReplicaSet == null ? ReplicaSet.SINGLE : ReplicaSet.parseText(preferredReplicaSet);
-        return new BrokerLocation(Strings.nullToEmpty(zone), set.index(), set.count());
+        return new BrokerLocation(Strings.nullToEmpty(zone), set.index(), set.count(), coreCount);
     }
 
     private void runWarmUp() throws IOException, InterruptedException {

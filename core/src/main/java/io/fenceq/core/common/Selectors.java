@@ -29,4 +29,9 @@ public final class Selectors {
     public static String forPrefix(String prefix) {
         return prefix + "*";
     }
+
+    /** Returns {@code queueName} up to and including its last dot, or an empty string. */
+    public static String getNamespace(String queueName) {
+        return queueName.substring(0, queueName.lastIndexOf('.') + 1);
+    }
 }

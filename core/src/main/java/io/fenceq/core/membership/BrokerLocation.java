@@ -5,16 +5,22 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What an operator says about the store nodes near a broker. A node on the broker's own host needs no setting.
+ * A broker's machine, and what an operator says about the store nodes near it. A node on the broker's own host needs no setting.
  *
  * @param zone empty if unknown
  * @param setCount with {@code setIndex}, the preferred replica set; 1 if there is no preference
+ * @param coreCount the cores that the broker may use
  */
-public record BrokerLocation(String zone, int setIndex, int setCount) {
-    public static final BrokerLocation UNKNOWN = new BrokerLocation("", 0, 1);
+public record BrokerLocation(String zone, int setIndex, int setCount, int coreCount) {
+    public static final BrokerLocation UNKNOWN = new BrokerLocation("", 0, 1, 1);
 
     /** Bounds the size of the published state. */
     private static final int MAX_NEAR_GROUPS = 128;
+
+    /** Returns the cores that count for placement. Those beyond {@link OwnerThread#CORES_PER_THREAD} per owner cannot be used. */
+    int computeCapacity(int ownerThreadCount) {
+        return Math.min(coreCount, OwnerThread.CORES_PER_THREAD * ownerThreadCount);
+    }
 
     /** Returns the groups of the preferred replica set, or none without a preference. */
     List<Integer> listPreferredGroups(StoreLayout layout) {

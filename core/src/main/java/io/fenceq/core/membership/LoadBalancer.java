@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * Publishes this broker's load, and transfers busy shards to a less loaded broker. The broker with the k-th highest
  * load transfers only to the one with the k-th lowest, so that no two choose the same. See journal/placement.md.
  *
+ * <p>Loads are compared per unit of capacity.
+ *
  * <p>A shard has the same thread index at all brokers with one number of threads, and a single thread can limit the cluster. So
  * among such brokers, the threads of each index are balanced by themselves.
  *
@@ -190,9 +192,11 @@ final class LoadBalancer {
         int resolution = context.options.loadResolution();
         long load = Arrays.stream(loadsByShard).sum();
         List<Peer> ranking = peers.stream()
-                .sorted(Comparator.comparingInt(publishedLoad).reversed())
+                .sorted(Comparator.<Peer>comparingDouble(peer -> (double) publishedLoad.applyAsInt(peer) / peer.getCapacity()).reversed())
                 .toList();
-        double meanLoad = ranking.stream().mapToInt(publishedLoad).average().orElse(0);
+        // All loads below are scaled to this broker's capacity.
+        double capacity = membership.getState().getCapacity();
+        double meanLoad = capacity * ranking.stream().mapToLong(publishedLoad::applyAsInt).sum() / ranking.stream().mapToLong(Peer::getCapacity).sum();
         int rank = ranking.stream().map(Peer::getIncarnation).toList().indexOf(membership.getIncarnation());
         if (load <= MAX_LOAD_FACTOR * meanLoad || rank < 0 || rank >= ranking.size() / 2) return List.of();
         Peer target = ranking.get(ranking.size() - 1 - rank);
@@ -200,8 +204,10 @@ final class LoadBalancer {
             return List.of();
 
         // The target's true load may be this high. Counting on less could pass a shard back and forth forever.
-        long targetLoad = (long) ((1 + LOAD_TOLERANCE) * publishedLoad.applyAsInt(target)) + resolution;
+        double targetFactor = capacity / target.getCapacity();
+        double targetLoad = targetFactor * ((long) ((1 + LOAD_TOLERANCE) * publishedLoad.applyAsInt(target)) + resolution);
         List<Integer> shards = IntStream.range(0, loadsByShard.length)
+                .filter(shard -> shard != Context.CATALOG_SHARD || targetFactor <= 1)
                 .filter(shard -> loadsByShard[shard] > resolution && membership.isAssignedHere(shard))
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -211,14 +217,14 @@ final class LoadBalancer {
                 && transfers.size() < MAX_TRANSFERS
                 && remainingLoad > (1 + LOAD_TOLERANCE) * meanLoad
                 && targetLoad < meanLoad) {
-            long gap = remainingLoad - targetLoad;
+            double gap = remainingLoad - targetLoad;
             Integer shard = shards.stream()
-                    .min(Comparator.comparingLong(candidate -> Math.abs(gap - 2 * loadsByShard[candidate])))
+                    .min(Comparator.comparingDouble(candidate -> Math.abs(gap - (1 + targetFactor) * loadsByShard[candidate])))
                     .orElseThrow();
-            if (loadsByShard[shard] + resolution >= gap) break;
+            if (targetFactor * loadsByShard[shard] + resolution >= gap) break;
             shards.remove(shard);
             remainingLoad -= loadsByShard[shard];
-            targetLoad += loadsByShard[shard];
+            targetLoad += targetFactor * loadsByShard[shard];
             transfers.add(ShardTransfer.newBuilder()
                     .setShard(shard)
                     .setTargetNameHash(RendezvousHash.hashName(target.member().name()))

@@ -73,6 +73,7 @@ public final class Membership {
         this.store = store;
         state = PlacementState.newBuilder()
                 .setOwnerThreadCount(owners.getCount())
+                .setCapacity(location.computeCapacity(owners.getCount()))
                 .setIsInStandby(true)
                 .build();
         this.self = Peer.encode(self, true, state);
@@ -148,6 +149,10 @@ public final class Membership {
                         && !placement.isExcluded(peer.getIncarnation())
                         && !owners.hasLinkFrom(peer.getIncarnation())
                         && !peer.state().getUnreachableIncarnationsList().contains(self.incarnation()));
+    }
+
+    boolean hasReachedAllStoreGroups() {
+        return store.hasReachedAllGroups();
     }
 
     public void startDraining() {

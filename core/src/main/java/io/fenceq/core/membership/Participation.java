@@ -15,6 +15,9 @@ final class Participation {
     private static final long STANDBY_QUIET_TIME_NANOS = 200 * MILLISECOND;
     private static final long MAX_STANDBY_TIME_NANOS = 5_000 * MILLISECOND;
 
+    /** Exceeds the reconnections after a network partition. A group without a leader for longer has failed for all brokers. */
+    private static final long STORE_GROUP_TIMEOUT_NANOS = 10_000 * MILLISECOND;
+
     private static final long PEER_CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
 
     /** Longer than at a stop, because the new broker's compiler has to keep up with its load. */
@@ -38,6 +41,7 @@ final class Participation {
     private final Timers.Timer stepTimer;
     private Phase phase = Phase.UNREGISTERED;
     private long standbyDeadlineNanos;
+    private long storeGroupDeadlineNanos;
     private long requestCountAtLastStep;
     private int withheldStepCount = Placement.STEP_COUNT;
 
@@ -60,6 +64,7 @@ final class Participation {
         if (phase != Phase.UNREGISTERED) return;
         phase = Phase.STANDBY;
         standbyDeadlineNanos = context.getNanos() + (isColdStart ? 1 : MAX_STANDBY_TIME_NANOS);
+        storeGroupDeadlineNanos = context.getNanos() + (isColdStart ? 0 : STORE_GROUP_TIMEOUT_NANOS);
         extendStandby();
     }
 
@@ -91,13 +96,15 @@ final class Participation {
         takeStep();
     }
 
-    /** Others would route requests to this broker, so it takes no shard while one of them may not reach it. */
-    private boolean isAwaitingPeers() {
-        return phase == Phase.STANDBY && membership.hasUnconnectedPeer();
+    /** This broker takes no shard while a gateway may not reach it, or while it could not load that shard. */
+    private boolean isAwaitingConnections() {
+        return phase == Phase.STANDBY
+                && (membership.hasUnconnectedPeer()
+                        || (context.getNanos() < storeGroupDeadlineNanos && !membership.hasReachedAllStoreGroups()));
     }
 
     private void takeStep() {
-        if (isAwaitingPeers()) {
+        if (isAwaitingConnections()) {
             stepTimer.scheduleWithin(PEER_CHECK_INTERVAL_NANOS);
             return;
         }

@@ -41,6 +41,10 @@ record Peer(Member member, PlacementState state) {
         return state.hasClaimedGroup() ? state.getClaimedGroup() : -1;
     }
 
+    int getCapacity() {
+        return Math.max(1, state.getCapacity());
+    }
+
     int getZonePriority() {
         return state.getZonePriority();
     }

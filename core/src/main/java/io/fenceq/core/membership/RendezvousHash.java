@@ -1,26 +1,31 @@
 package io.fenceq.core.membership;
 
 import com.google.common.hash.Hashing;
+import io.fenceq.core.common.Context;
 import io.fenceq.store.StoreLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Rendezvous hashing with a bounded number of shards per broker. Affinity for a shard's store group outranks the hash. */
+/**
+ * Rendezvous hashing, weighted by capacity, with a bounded number of shards per broker. Affinity for a shard's store group outranks
+ * the hash. The catalog serves every gateway, so only the brokers with the highest capacity are eligible for its shard.
+ */
 final class RendezvousHash {
     static final double MAX_LOAD_FACTOR = 1.25;
 
     private static final int MAX_AFFINITY = 2;
 
     /** {@code claimedGroup} is -1 if there is none. */
-    record Candidate(long nameHash, int claimedGroup, BitSet nearGroups) {
+    record Candidate(long nameHash, int capacity, int claimedGroup, BitSet nearGroups) {
         static Candidate of(Peer peer, int groupCount) {
             var nearGroups = new BitSet();
             for (int group : peer.state().getNearGroupsList()) {
                 if (group >= 0 && group < groupCount) nearGroups.set(group);
             }
-            return new Candidate(hashName(peer.member().name()), peer.getClaimedGroup(), nearGroups);
+            return new Candidate(hashName(peer.member().name()), peer.getCapacity(), peer.getClaimedGroup(), nearGroups);
         }
 
         private int getAffinity(int group) {
@@ -42,22 +47,26 @@ final class RendezvousHash {
         int shardCount = layout.getShardCount();
         long[] seeds = candidates.stream().mapToLong(Candidate::nameHash).toArray();
         int[][][] tiersByGroup = new int[layout.groupCount()][MAX_AFFINITY + 1][];
-        double meanLoad = (double) shardCount / seeds.length;
+        int[] capacities = candidates.stream().mapToInt(Candidate::capacity).toArray();
+        long totalCapacity = Arrays.stream(capacities).asLongStream().sum();
+        int maxCapacity = Arrays.stream(capacities).max().orElseThrow();
         // Rounded up: if most brokers are full, each moved shard displaces others.
-        int maxLoad = (int) Math.ceil(MAX_LOAD_FACTOR * meanLoad);
-        int[] loads = new int[seeds.length];
+        int[] freeShardCounts = Arrays.stream(capacities)
+                .map(capacity -> (int) Math.ceil(MAX_LOAD_FACTOR * shardCount * capacity / totalCapacity))
+                .toArray();
         int[] ownerIndexes = new int[shardCount];
         for (int shard = 0; shard < shardCount; shard++) {
             int group = layout.getGroup(shard);
             int[][] tiers = tiersByGroup[group];
+            int minCapacity = shard == Context.CATALOG_SHARD ? maxCapacity : 0;
             int bestIndex = -1;
             // The group's claimants nearly always have capacity, so the cost per shard does not grow with the other
             // brokers.
             for (int affinity = MAX_AFFINITY; bestIndex < 0; affinity--) {
                 if (tiers[affinity] == null) tiers[affinity] = listTier(candidates, group, affinity);
-                bestIndex = findBestIndex(tiers[affinity], mixBits(shard + 1L), seeds, loads, maxLoad);
+                bestIndex = findBestIndex(tiers[affinity], mixBits(shard + 1L), seeds, capacities, minCapacity, freeShardCounts);
             }
-            loads[bestIndex]++;
+            freeShardCounts[bestIndex]--;
             ownerIndexes[shard] = bestIndex;
         }
         return ownerIndexes;
@@ -71,18 +80,26 @@ final class RendezvousHash {
         return indexes.toIntArray();
     }
 
-    /** Returns the one of {@code indexes} with the highest score among those below {@code maxLoad}, or -1. */
-    private static int findBestIndex(int[] indexes, long shardHash, long[] seeds, int[] loads, int maxLoad) {
+    /** Returns the one of {@code indexes} with the highest score among those with {@code minCapacity} and a free shard, or -1. */
+    private static int findBestIndex(int[] indexes, long shardHash, long[] seeds, int[] capacities, int minCapacity, int[] freeShardCounts) {
         int bestIndex = -1;
-        long bestScore = Long.MIN_VALUE;
+        long bestHash = 0;
         for (int index : indexes) {
-            long score = mixBits(seeds[index] ^ shardHash);
-            if (score >= bestScore && loads[index] < maxLoad) {
+            if (freeShardCounts[index] == 0 || capacities[index] < minCapacity) continue;
+            long hash = mixBits(seeds[index] ^ shardHash);
+            if (bestIndex < 0 || isScoreAtLeast(hash, capacities[index], bestHash, capacities[bestIndex])) {
                 bestIndex = index;
-                bestScore = score;
+                bestHash = hash;
             }
         }
         return bestIndex;
+    }
+
+    /** The score is ln(u) / capacity, where u is the hash scaled to [0, 1]. Equal capacities need no logarithm. */
+    private static boolean isScoreAtLeast(long hash, int capacity, long otherHash, int otherCapacity) {
+        if (capacity == otherCapacity) return hash >= otherHash;
+        // StrictMath gives every broker the same result.
+        return StrictMath.log(0.5 + hash * 0x1p-64) / capacity >= StrictMath.log(0.5 + otherHash * 0x1p-64) / otherCapacity;
     }
 
     /** The SplitMix64 finalizer. It runs once per shard and broker, where a Guava hash would allocate. */

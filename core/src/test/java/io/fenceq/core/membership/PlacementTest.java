@@ -176,6 +176,26 @@ class PlacementTest {
     }
 
     @Test
+    void assignsShardsInProportionToCapacity() {
+        List<Member> members = new ArrayList<>(createMembers(4, -1));
+        int[] capacities = {1, 1, 2, 4};
+        for (int index = 0; index < 4; index++)
+            setState(members, index, PlacementState.newBuilder().setCapacity(capacities[index]));
+        var loads = HashMultiset.create(Arrays.asList(assignShards(members, SHARD_COUNT)));
+        for (int index = 0; index < 4; index++)
+            assertEquals(capacities[index], 8.0 * loads.count(members.get(index)) / SHARD_COUNT, 0.15);
+    }
+
+    @Test
+    void assignsTheCatalogToABrokerWithTheHighestCapacity() {
+        for (int index = 0; index < 24; index++) {
+            List<Member> members = new ArrayList<>(createMembersOfEightSets(-1));
+            setState(members, index, PlacementState.newBuilder().setCapacity(2));
+            assertEquals(members.get(index), assignShards(members, 1024)[0]);
+        }
+    }
+
+    @Test
     void ignoresAMalformedState() {
         assertEquals(Set.of("a"), listOwnerNames(List.of(new Member("a", 1, "", "", false, "?"))));
     }

@@ -51,7 +51,7 @@ public final class SimulatedBroker {
     private boolean isFlushDeferred;
     private boolean isDraining;
 
-    SimulatedBroker(SimulatedCluster cluster, String name, BrokerOptions options) {
+    SimulatedBroker(SimulatedCluster cluster, String name, BrokerLocation location, BrokerOptions options) {
         this.scheduler = cluster.getScheduler();
         this.checkers = cluster.getCheckers();
         Node brokerNode = new Node(scheduler, name);
@@ -69,7 +69,7 @@ public final class SimulatedBroker {
         };
         this.core = new BrokerCore(
                 new Member(name, scheduler.getRandom().nextLong(), name, name + ":1", false),
-                BrokerLocation.UNKNOWN,
+                location,
                 options,
                 Stream.generate(() -> new OwnerEnvironment(
                                 new ThreadHandOff(scheduler, brokerNode),

@@ -10,6 +10,7 @@ import io.fenceq.simulation.runtime.Network;
 import io.fenceq.simulation.runtime.Scheduler;
 import io.fenceq.simulation.runtime.SimulatedStore;
 import io.fenceq.store.WriteOperation;
+import io.fenceq.core.membership.BrokerLocation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -99,10 +100,14 @@ public final class SimulatedCluster {
 
     /** Starts the broker {@code name}, unless it is alive. */
     public void startBroker(String name) {
+        startBroker(name, BrokerLocation.UNKNOWN);
+    }
+
+    public void startBroker(String name, BrokerLocation location) {
         SimulatedBroker previous = brokersByName.get(name);
         if (previous != null && previous.getNode().isAlive()) return;
         scheduler.trace(() -> name + " starts");
-        brokersByName.put(name, new SimulatedBroker(this, name, topology.options()));
+        brokersByName.put(name, new SimulatedBroker(this, name, location, topology.options()));
     }
 
     /** Returns whether all brokers run, have the same view of all of them, and serve exactly their shards. */

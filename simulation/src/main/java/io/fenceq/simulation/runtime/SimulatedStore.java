@@ -346,6 +346,11 @@ public final class SimulatedStore {
         }
 
         @Override
+        public boolean hasReachedAllGroups() {
+            return unavailableGroups.isEmpty();
+        }
+
+        @Override
         public String getLocalSlowReason() {
             return localSlowReasonsByNodeName.getOrDefault(node.getName(), "");
         }

@@ -168,7 +168,7 @@ public record Workload(
         checkRange("ratePerSecond", newRate, 0.1, 10_000_000);
         double keyFactor = keys.isHotCountScaledWithRate() ? newRate / ratePerSecond : 1;
         int hotCount = (int) Math.max(1, Math.round(keys.hotCount() * keyFactor));
-        return withSizes(newRate, queues, keys.withCounts(hotCount, keys.coldCount()), workers);
+        return withSizes(newRate, watermarkSamplesPerSecond, queues, keys.withCounts(hotCount, keys.coldCount()), workers);
     }
 
     /** Returns the share of one of {@code generatorCount} processes that run this workload together. */
@@ -183,6 +183,7 @@ public record Workload(
         int poolCount = (workers.poolCount() + generatorCount - 1) / generatorCount;
         return withSizes(
                 ratePerSecond / generatorCount,
+                (watermarkSamplesPerSecond + generatorCount - 1) / generatorCount,
                 new Queues(
                         queueCount,
                         Math.min(queues.countPerGroup(), queueCount),
@@ -203,7 +204,7 @@ public record Workload(
                         workers.unreliableCount()));
     }
 
-    private Workload withSizes(double newRate, Queues newQueues, Keys newKeys, Workers newWorkers) {
+    private Workload withSizes(double newRate, int newSampleRate, Queues newQueues, Keys newKeys, Workers newWorkers) {
         return new Workload(
                 version,
                 name,
@@ -217,7 +218,7 @@ public record Workload(
                 producerCount,
                 duplicateFraction,
                 delayedFraction,
-                watermarkSamplesPerSecond,
+                newSampleRate,
                 requiresStoreTimeouts,
                 hasOperator,
                 usesSqs,

@@ -84,6 +84,7 @@ class WorkloadTest {
         assertEquals(2_500, share.keys().hotCount());
         assertEquals(1_500, share.workers().count());
         assertEquals(5, share.workers().poolCount());
+        assertEquals(13, share.watermarkSamplesPerSecond());
     }
 
     @Test

@@ -63,6 +63,9 @@ public final class QueueDirectory {
     private final Map<String, QueueRoute> routesByName;
     private final Map<String, List<Waiter>> waitersByName = new HashMap<>();
 
+    /** The catalog's answer to a look-up, while its waiters run. */
+    private @Nullable QueueRoute arrivingRoute;
+
     public QueueDirectory(Context context, Router router) {
         this.context = context;
         this.router = router;
@@ -132,6 +135,12 @@ public final class QueueDirectory {
                 name,
                 request,
                 queue -> queue.map(this::toRoute).ifPresentOrElse(onRoute, () -> failNotFound(call, name)));
+    }
+
+    /** Like {@link #refreshRoute}, but a request that the catalog's answer for {@code name} has just resumed reuses that answer. */
+    public void resolveRecentRoute(Call call, String name, Consumer<QueueRoute> onRoute) {
+        if (arrivingRoute != null && arrivingRoute.name().equals(name)) onRoute.accept(arrivingRoute);
+        else refreshRoute(call, name, onRoute);
     }
 
     /** Passes on the queue's current descriptor, or fails {@code call}. */
@@ -313,8 +322,10 @@ public final class QueueDirectory {
             }
             waitersByName.remove(name);
             QueueRoute route = toRoute(queue.get());
+            arrivingRoute = route;
             for (Waiter waiter : waiters) waiter.onRoute.accept(route);
             for (Waiter waiter : laterWaiters) waiter.onRoute.accept(route);
+            arrivingRoute = null;
             prefetcher.recordMiss(route);
         });
     }

@@ -2,6 +2,7 @@ package io.fenceq.core.shard.catalog;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.Selectors;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.CatalogRecord;
 import io.fenceq.core.proto.GroupRecord;
@@ -35,7 +36,7 @@ public final class GroupPlacement {
     }
 
     static ByteString getNamespaceKey(String queueName) {
-        return RowKeys.forName(RowKeys.NAMESPACE, queueName.substring(0, queueName.lastIndexOf('.') + 1));
+        return RowKeys.forName(RowKeys.NAMESPACE, Selectors.getNamespace(queueName));
     }
 
     /** Sets the first shard of {@code group}. Its partitions take consecutive shards, so no two of them share one. */

@@ -81,7 +81,6 @@ final class LeaderRouter {
         frame.release();
     }
 
-    /** One full follower does not stop a group, but a full leader or majority soon will. */
     /** Returns whether the leader of any group refuses requests until a recovery has finished. */
     boolean isAnyLeaderRecoveryLocked() {
         for (Leader leader : leaderByGroup) {
@@ -90,6 +89,7 @@ final class LeaderRouter {
         return false;
     }
 
+    /** One full follower does not stop a group, but a full leader or majority soon will. */
     boolean isSpaceLow(int group) {
         NodeConnection leader = getLeader(group);
         if (leader != null && leader.isSpaceLow()) return true;
@@ -116,8 +116,12 @@ final class LeaderRouter {
         }
     }
 
+    boolean hasEveryLeader() {
+        return !Arrays.asList(leaderByGroup).contains(null);
+    }
+
     void tick() {
-        boolean hasEveryLeader = !Arrays.asList(leaderByGroup).contains(null);
+        boolean hasEveryLeader = hasEveryLeader();
         updateNodes(hasEveryLeader);
         nodeByEndpoint.values().forEach(NodeConnection::tick);
         boolean needsSeeds = outageMillis % SEED_CYCLE_MILLIS >= SEED_CONNECT_DELAY_MILLIS;

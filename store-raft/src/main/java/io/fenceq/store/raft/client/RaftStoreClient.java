@@ -168,6 +168,11 @@ public final class RaftStoreClient implements Store {
     }
 
     @Override
+    public boolean hasReachedAllGroups() {
+        return router.hasEveryLeader();
+    }
+
+    @Override
     public long getWallMillis(int group) {
         return router.getMaxWallMillis();
     }

@@ -198,6 +198,11 @@ final class ShardedStore implements Store {
     }
 
     @Override
+    public boolean hasReachedAllGroups() {
+        return streamClients().allMatch(Store::hasReachedAllGroups);
+    }
+
+    @Override
     public long getWallMillis(int group) {
         RaftStoreClient client = clientsBySetIndex[group / groupsPerSet];
         return client == null ? 0 : client.getWallMillis(group % groupsPerSet);

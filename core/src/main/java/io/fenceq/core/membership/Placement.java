@@ -136,12 +136,14 @@ public final class Placement {
 
     /**
      * Returns whether a broker in standby waits for a link from the broker {@code incarnation}. These witnesses are all others
-     * among up to 16 brokers, and otherwise 8 to 16 on average, which change only when the cluster's size doubles or halves.
+     * among up to 16 brokers, which keep their links. Otherwise they are 8 to 16 serving ones on average, which change only when the cluster's size doubles or halves.
      */
     boolean isWitness(long incarnation, long standbyIncarnation) {
         int stride = IntMath.ceilingPowerOfTwo(
                 Math.max(1, IntMath.divide(peers.size(), MAX_MEAN_WITNESS_COUNT, RoundingMode.UP)));
-        return incarnation != standbyIncarnation
+        Entry witness = entriesByIncarnation.get(incarnation);
+        return (stride == 1 || (witness != null && !witness.peer.member().isDraining()))
+                && incarnation != standbyIncarnation
                 && HashCommon.murmurHash3(incarnation - standbyIncarnation) % stride == 0;
     }
 

@@ -573,3 +573,8 @@ The servers sent 10.2 segments per task; 100 brokers of 0.4.0, on other machines
   The generators' 1,000 samples of watermarks per second also reach every owner from any broker.
 - **The zone's return cost more than its loss.** Its brokers joined within 3 s, but 17 of them found the leaders of their last replica set only after 5 to 7 s, as did one store node its peer.
   A joining broker takes shards without having reached their group, and reports that only after 3 s. That fits the wait of 7 s, but it was not traced.
+
+## 1,000 machines with namespaces
+
+**Question.** Do about 950 brokers on separate machines carry `reference` at 30,000 tasks/s, survive the whole script of faults and lose no task? Where does the time go?
+One machine holds 160 real brokers, the simulation has no cost of CPU time or connections, and 125 machines have passed, so only the full size can answer that.

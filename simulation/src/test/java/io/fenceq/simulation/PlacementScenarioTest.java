@@ -94,7 +94,9 @@ class PlacementScenarioTest {
 
         Multiset<String> owners = HashMultiset.create();
         hotShards.forEach(shard -> owners.add(getOwnerName(shard)));
-        assertEquals(List.of(2, 2, 4), List.of(owners.count("broker-0"), owners.count("broker-1"), owners.count("broker-2")));
+        assertEquals(
+                List.of(2, 2, 4),
+                List.of(owners.count("broker-0"), owners.count("broker-1"), owners.count("broker-2")));
     }
 
     @Test

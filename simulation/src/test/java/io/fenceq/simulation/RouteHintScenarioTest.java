@@ -106,7 +106,8 @@ class RouteHintScenarioTest {
         assertEquals(Set.copyOf(ownQueues), hintedQueues);
     }
 
-    private static LinkListener<ClientFrame> openProducerStream(SimulatedBroker broker, Principal principal, Collection<String> hintedQueues) {
+    private static LinkListener<ClientFrame> openProducerStream(
+            SimulatedBroker broker, Principal principal, Collection<String> hintedQueues) {
         return broker.drawGateway().acceptClient(principal, new Link<>() {
             @Override
             public void send(ServerFrame frame) {
@@ -118,15 +119,16 @@ class RouteHintScenarioTest {
         });
     }
 
-    private static void enqueueTask(LocalityProbe probe, SimulatedBroker broker, LinkListener<ClientFrame> stream, String queue) {
-            Request.Builder request = Scenario.createEnqueue("account", queue);
-            request.getEnqueueTaskBuilder().setQueue(queue);
-            var unusedCheck = probe.cluster.getCheckers().observeRequest("producer", request.build());
-            ClientFrame frame = ClientFrame.newBuilder()
-                    .setRequestsRouteHints(true)
-                    .addRequests(request)
-                    .build();
-            broker.getNode().run(() -> stream.onFrame(frame));
-            probe.scheduler.runFor(200 * MILLI);
+    private static void enqueueTask(
+            LocalityProbe probe, SimulatedBroker broker, LinkListener<ClientFrame> stream, String queue) {
+        Request.Builder request = Scenario.createEnqueue("account", queue);
+        request.getEnqueueTaskBuilder().setQueue(queue);
+        var unusedCheck = probe.cluster.getCheckers().observeRequest("producer", request.build());
+        ClientFrame frame = ClientFrame.newBuilder()
+                .setRequestsRouteHints(true)
+                .addRequests(request)
+                .build();
+        broker.getNode().run(() -> stream.onFrame(frame));
+        probe.scheduler.runFor(200 * MILLI);
     }
 }

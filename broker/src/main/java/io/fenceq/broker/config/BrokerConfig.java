@@ -115,7 +115,8 @@ public record BrokerConfig(
 
     /** A task costs its owner about twice as much as its gateway. */
     public static int computeOwnerThreadCount(int coreCount) {
-        return Math.min(IntMath.divide(coreCount, OwnerThread.CORES_PER_THREAD, RoundingMode.UP), MAX_DEFAULT_THREAD_COUNT);
+        return Math.min(
+                IntMath.divide(coreCount, OwnerThread.CORES_PER_THREAD, RoundingMode.UP), MAX_DEFAULT_THREAD_COUNT);
     }
 
     public static long getDefaultBufferBudgetBytes() {

@@ -192,11 +192,15 @@ final class LoadBalancer {
         int resolution = context.options.loadResolution();
         long load = Arrays.stream(loadsByShard).sum();
         List<Peer> ranking = peers.stream()
-                .sorted(Comparator.<Peer>comparingDouble(peer -> (double) publishedLoad.applyAsInt(peer) / peer.getCapacity()).reversed())
+                .sorted(Comparator.<Peer>comparingDouble(
+                                peer -> (double) publishedLoad.applyAsInt(peer) / peer.getCapacity())
+                        .reversed())
                 .toList();
         // All loads below are scaled to this broker's capacity.
         double capacity = membership.getState().getCapacity();
-        double meanLoad = capacity * ranking.stream().mapToLong(publishedLoad::applyAsInt).sum() / ranking.stream().mapToLong(Peer::getCapacity).sum();
+        double meanLoad = capacity
+                * ranking.stream().mapToLong(publishedLoad::applyAsInt).sum()
+                / ranking.stream().mapToLong(Peer::getCapacity).sum();
         int rank = ranking.stream().map(Peer::getIncarnation).toList().indexOf(membership.getIncarnation());
         if (load <= MAX_LOAD_FACTOR * meanLoad || rank < 0 || rank >= ranking.size() / 2) return List.of();
         Peer target = ranking.get(ranking.size() - 1 - rank);
@@ -205,7 +209,8 @@ final class LoadBalancer {
 
         // The target's true load may be this high. Counting on less could pass a shard back and forth forever.
         double targetFactor = capacity / target.getCapacity();
-        double targetLoad = targetFactor * ((long) ((1 + LOAD_TOLERANCE) * publishedLoad.applyAsInt(target)) + resolution);
+        double targetLoad =
+                targetFactor * ((long) ((1 + LOAD_TOLERANCE) * publishedLoad.applyAsInt(target)) + resolution);
         List<Integer> shards = IntStream.range(0, loadsByShard.length)
                 .filter(shard -> shard != Context.CATALOG_SHARD || targetFactor <= 1)
                 .filter(shard -> loadsByShard[shard] > resolution && membership.isAssignedHere(shard))
@@ -219,7 +224,8 @@ final class LoadBalancer {
                 && targetLoad < meanLoad) {
             double gap = remainingLoad - targetLoad;
             Integer shard = shards.stream()
-                    .min(Comparator.comparingDouble(candidate -> Math.abs(gap - (1 + targetFactor) * loadsByShard[candidate])))
+                    .min(Comparator.comparingDouble(
+                            candidate -> Math.abs(gap - (1 + targetFactor) * loadsByShard[candidate])))
                     .orElseThrow();
             if (targetFactor * loadsByShard[shard] + resolution >= gap) break;
             shards.remove(shard);

@@ -25,7 +25,8 @@ final class RendezvousHash {
             for (int group : peer.state().getNearGroupsList()) {
                 if (group >= 0 && group < groupCount) nearGroups.set(group);
             }
-            return new Candidate(hashName(peer.member().name()), peer.getCapacity(), peer.getClaimedGroup(), nearGroups);
+            return new Candidate(
+                    hashName(peer.member().name()), peer.getCapacity(), peer.getClaimedGroup(), nearGroups);
         }
 
         private int getAffinity(int group) {
@@ -64,7 +65,8 @@ final class RendezvousHash {
             // brokers.
             for (int affinity = MAX_AFFINITY; bestIndex < 0; affinity--) {
                 if (tiers[affinity] == null) tiers[affinity] = listTier(candidates, group, affinity);
-                bestIndex = findBestIndex(tiers[affinity], mixBits(shard + 1L), seeds, capacities, minCapacity, freeShardCounts);
+                bestIndex = findBestIndex(
+                        tiers[affinity], mixBits(shard + 1L), seeds, capacities, minCapacity, freeShardCounts);
             }
             freeShardCounts[bestIndex]--;
             ownerIndexes[shard] = bestIndex;
@@ -81,7 +83,8 @@ final class RendezvousHash {
     }
 
     /** Returns the one of {@code indexes} with the highest score among those with {@code minCapacity} and a free shard, or -1. */
-    private static int findBestIndex(int[] indexes, long shardHash, long[] seeds, int[] capacities, int minCapacity, int[] freeShardCounts) {
+    private static int findBestIndex(
+            int[] indexes, long shardHash, long[] seeds, int[] capacities, int minCapacity, int[] freeShardCounts) {
         int bestIndex = -1;
         long bestHash = 0;
         for (int index : indexes) {
@@ -99,7 +102,8 @@ final class RendezvousHash {
     private static boolean isScoreAtLeast(long hash, int capacity, long otherHash, int otherCapacity) {
         if (capacity == otherCapacity) return hash >= otherHash;
         // StrictMath gives every broker the same result.
-        return StrictMath.log(0.5 + hash * 0x1p-64) / capacity >= StrictMath.log(0.5 + otherHash * 0x1p-64) / otherCapacity;
+        return StrictMath.log(0.5 + hash * 0x1p-64) / capacity
+                >= StrictMath.log(0.5 + otherHash * 0x1p-64) / otherCapacity;
     }
 
     /** The SplitMix64 finalizer. It runs once per shard and broker, where a Guava hash would allocate. */

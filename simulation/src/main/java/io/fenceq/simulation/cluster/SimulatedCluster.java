@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceq.client.ClientOptions;
 import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.core.membership.BrokerLocation;
 import io.fenceq.simulation.check.Checkers;
 import io.fenceq.simulation.check.CommittedState;
 import io.fenceq.simulation.runtime.Network;
 import io.fenceq.simulation.runtime.Scheduler;
 import io.fenceq.simulation.runtime.SimulatedStore;
 import io.fenceq.store.WriteOperation;
-import io.fenceq.core.membership.BrokerLocation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -168,7 +168,8 @@ public record Workload(
         checkRange("ratePerSecond", newRate, 0.1, 10_000_000);
         double keyFactor = keys.isHotCountScaledWithRate() ? newRate / ratePerSecond : 1;
         int hotCount = (int) Math.max(1, Math.round(keys.hotCount() * keyFactor));
-        return withSizes(newRate, watermarkSamplesPerSecond, queues, keys.withCounts(hotCount, keys.coldCount()), workers);
+        return withSizes(
+                newRate, watermarkSamplesPerSecond, queues, keys.withCounts(hotCount, keys.coldCount()), workers);
     }
 
     /** Returns the share of one of {@code generatorCount} processes that run this workload together. */

@@ -288,7 +288,9 @@ public final class PoolSubscriptions {
             else setRoutes(null);
         });
         Subrequests.<String, QueueRoute>runAll(
-                pool.selectors, (name, onRoute) -> pools.directory.resolveRecentRoute(call, name, onRoute), newRoutes -> {
+                pool.selectors,
+                (name, onRoute) -> pools.directory.resolveRecentRoute(call, name, onRoute),
+                newRoutes -> {
                     if (id == lookUpId) setRoutes(newRoutes);
                 });
     }

@@ -90,6 +90,7 @@ figure in them can be outdated. The [manual](../README.md#manual) describes the 
 | [The cost of the Java SDK and the load generator](client-cost.md) | Busy-waiting event loops, and a packet per task |
 | [Clients at their owners](client-routing.md) | Avoiding the hop from gateway to owner |
 | [The TypeScript SDK](typescript-sdk.md) | Keeping two SDKs alike |
+| [The Python and Go SDKs](python-and-go-sdks.md) | HTTP instead of a stream |
 | [The SQS adapter](sqs-adapter.md) | Where SQS FIFO and fenceq differ |
 | [Interfaces, payload sizes and skews](width.md) | Performance beyond the reference workload |
 

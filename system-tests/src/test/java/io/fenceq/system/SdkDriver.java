@@ -23,7 +23,7 @@ abstract class SdkDriver implements AutoCloseable {
     private final Map<Integer, CompletableFuture<String>> resultsById = new ConcurrentHashMap<>();
 
     /** The result is "OK", "DUPLICATE", "SUSPENDED" or an error code. */
-    final CompletableFuture<String> runCommand(String type, Map<String, ?> fields) {
+    final synchronized CompletableFuture<String> runCommand(String type, Map<String, ?> fields) {
         ObjectNode command = JSON.valueToTree(fields);
         int id = resultsById.size();
         var result = new CompletableFuture<String>();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceq.cli.cluster.ClusterLayout;
@@ -62,7 +63,12 @@ abstract class SdkScenarios {
     private String queue;
     private boolean usesDirectRouting = true;
 
-    abstract SdkDriver startDriver() throws IOException;
+    abstract SdkDriver startDriver() throws Exception;
+
+    /** Whether the SDK also connects to the addresses that brokers advertise. */
+    boolean followsRouteHints() {
+        return true;
+    }
 
     @BeforeAll
     static void startCluster() throws Exception {
@@ -436,6 +442,7 @@ abstract class SdkScenarios {
 
     @Test
     void reachesOwnersBehindItsOnlyConfiguredAddress() throws Exception {
+        assumeTrue(followsRouteHints());
         queue += "-partitioned";
         observer.createQueue(CreateQueueRequest.newBuilder()
                 .setQueue(queue)

@@ -1,0 +1,126 @@
+import asyncio
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from time import monotonic
+
+from ._errors import FenceqError
+from ._request import EnqueueResult
+from ._transport import JsonObject, Transport, parse_problem
+
+MAX_BATCH_TASKS = 1000
+MAX_BATCH_BYTES = 4 << 20
+_MAX_CONCURRENT_REQUESTS = 32
+
+
+@dataclass(slots=True)
+class _Entry:
+    tasks: Sequence[bytes]
+    outcome: asyncio.Future[list[EnqueueResult] | FenceqError]
+    is_sent: bool = False
+    must_be_sent_alone: bool = False
+
+
+class Batcher:
+    """Combines the concurrent enqueues of different ordering keys into one request."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._entries: deque[_Entry] = deque()
+        self._senders: set[asyncio.Task[None]] = set()
+        self._is_sender_starting = False
+
+    async def send_tasks(self, tasks: Sequence[bytes], deadline: float) -> list[EnqueueResult]:
+        """Makes one try for tasks that are committed together or not at all."""
+        entry = _Entry(tasks, asyncio.get_running_loop().create_future())
+        self._entries.append(entry)
+        self._start_sender()
+        try:
+            async with asyncio.timeout(deadline - monotonic()):
+                outcome = await entry.outcome
+        except TimeoutError:
+            raise FenceqError("OUTCOME_UNKNOWN" if entry.is_sent else "UNAVAILABLE", "the call timed out") from None
+        if isinstance(outcome, FenceqError):
+            raise FenceqError(outcome.code, outcome.detail)  # A shared exception would collect every traceback.
+        return outcome
+
+    async def close(self) -> None:
+        self._entries.clear()
+        for sender in self._senders:
+            sender.cancel()
+        await asyncio.gather(*self._senders, return_exceptions=True)
+
+    def _start_sender(self) -> None:
+        if self._entries and not self._is_sender_starting and len(self._senders) < _MAX_CONCURRENT_REQUESTS:
+            self._is_sender_starting = True
+            sender = asyncio.create_task(self._send_batch())
+            self._senders.add(sender)
+            sender.add_done_callback(self._finish_sender)
+
+    def _finish_sender(self, sender: asyncio.Task[None]) -> None:
+        self._senders.remove(sender)
+        self._start_sender()
+
+    def _take_batch(self) -> list[_Entry]:
+        batch: list[_Entry] = []
+        task_count = byte_count = 0
+        while self._entries:
+            entry = self._entries[0]
+            if not entry.outcome.cancelled():
+                task_count += len(entry.tasks)
+                byte_count += sum(map(len, entry.tasks))
+                is_full = task_count > MAX_BATCH_TASKS or byte_count > MAX_BATCH_BYTES
+                if batch and (is_full or entry.must_be_sent_alone or batch[0].must_be_sent_alone):
+                    break
+                entry.is_sent = True
+                batch.append(entry)
+            self._entries.popleft()
+        return batch
+
+    async def _send_batch(self) -> None:
+        batch = self._take_batch()
+        self._is_sender_starting = False
+        self._start_sender()
+        if not batch:
+            return
+        tasks = [task for entry in batch for task in entry.tasks]
+        broker = self._transport.broker
+        outcomes: list[list[EnqueueResult] | FenceqError]
+        try:
+            response = await self._transport.send_request(
+                broker, "POST", "/v1/tasks", b'{"tasks":[%b]}' % b",".join(tasks)
+            )
+            outcomes = _parse_outcomes(batch, response)
+        except FenceqError as error:
+            if not error.is_retryable and len(batch) > 1:
+                # One task can have caused this, for example by a queue beyond the token's scope.
+                for entry in batch:
+                    entry.is_sent, entry.must_be_sent_alone = False, True
+                self._entries.extendleft(reversed(batch))
+                return
+            outcomes = [error] * len(batch)
+        failures = [outcome for outcome in outcomes if isinstance(outcome, FenceqError)]
+        if len(failures) == len(batch):
+            self._transport.record_failure(broker, failures[0])
+        for entry, outcome in zip(batch, outcomes, strict=True):
+            if not entry.outcome.cancelled():
+                entry.outcome.set_result(outcome)
+
+
+def _parse_outcomes(batch: list[_Entry], response: JsonObject) -> list[list[EnqueueResult] | FenceqError]:
+    outcomes: list[list[EnqueueResult] | FenceqError] = []
+    try:
+        results = iter(response["results"])
+        for entry in batch:
+            entry_results = [next(results) for _ in entry.tasks]
+            problem = next((result["problem"] for result in entry_results if "problem" in result), None)
+            outcomes.append(
+                parse_problem(problem) if problem else [_parse_task(each["task"]) for each in entry_results]
+            )
+    except (KeyError, StopIteration, TypeError, ValueError):
+        raise FenceqError("OUTCOME_UNKNOWN", "the response lacks the result of a task") from None
+    return outcomes
+
+
+def _parse_task(fields: JsonObject) -> EnqueueResult:
+    return EnqueueResult(int(fields["taskId"]), fields["partition"], fields["duplicate"], fields["state"])

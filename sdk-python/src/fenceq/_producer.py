@@ -1,0 +1,163 @@
+"""Commits the tasks of each ordering key in call order, with at most one unresolved request per key."""
+
+import asyncio
+import functools
+from collections import deque
+from collections.abc import Coroutine, Sequence
+from dataclasses import dataclass, replace
+from time import monotonic
+from typing import Any
+
+from ._batcher import MAX_BATCH_BYTES, MAX_BATCH_TASKS, Batcher
+from ._errors import FenceqError
+from ._options import ClientOptions
+from ._request import EncodedTask, EnqueueResult
+from ._retry import retry_until
+from ._suspensions import Suspensions
+from ._transport import Transport
+
+Outcome = list[EnqueueResult] | FenceqError
+
+_TASK_OVERHEAD_BYTES = 512
+
+
+@dataclass(slots=True)
+class _Call:
+    """Tasks of one queue and ordering key that are committed together or not at all."""
+
+    tasks: Sequence[EncodedTask]
+    byte_count: int
+    deadline: float
+    refusal: FenceqError | None
+    outcome: asyncio.Future[Outcome]
+    may_be_applied: bool = False
+    must_be_sent_alone: bool = False
+
+
+class Producer:
+    def __init__(self, transport: Transport, options: ClientOptions) -> None:
+        self.suspensions = Suspensions(transport)
+        self._options = options
+        self._batcher = Batcher(transport)
+        self._calls_by_key: dict[str, deque[_Call]] = {}
+        self._senders: set[asyncio.Task[None]] = set()
+        self._pending_bytes = 0
+
+    def enqueue_tasks(self, tasks: Sequence[EncodedTask]) -> asyncio.Future[list[EnqueueResult]]:
+        """Fixes the positions of `tasks` before it returns. Cancelling the future does not cancel the enqueue."""
+        indexes_by_key: dict[str | int, list[int]] = {}
+        for index, task in enumerate(tasks):
+            indexes_by_key.setdefault(index if task.ordering_key is None else task.ordering_key, []).append(index)
+        outcomes = [self._add_call([tasks[index] for index in indexes]) for indexes in indexes_by_key.values()]
+
+        async def collect_results() -> list[EnqueueResult]:
+            results: dict[int, EnqueueResult] = {}
+            for indexes, outcome in zip(indexes_by_key.values(), await asyncio.gather(*outcomes), strict=True):
+                if isinstance(outcome, FenceqError):
+                    raise outcome
+                results.update(zip(indexes, outcome, strict=True))
+            return [results[index] for index in range(len(tasks))]
+
+        return asyncio.ensure_future(collect_results())
+
+    def enqueue_task(self, task: EncodedTask) -> asyncio.Future[EnqueueResult]:
+        result: asyncio.Future[EnqueueResult] = asyncio.get_running_loop().create_future()
+
+        def set_result(future: asyncio.Future[Outcome]) -> None:
+            if not result.cancelled():
+                outcome = future.result()
+                result.set_exception(outcome) if isinstance(outcome, FenceqError) else result.set_result(outcome[0])
+
+        self._add_call([task]).add_done_callback(set_result)
+        return result
+
+    async def close(self) -> None:
+        while self._senders:
+            await asyncio.wait(self._senders)
+        await self._batcher.close()
+
+    def _add_call(self, tasks: Sequence[EncodedTask]) -> asyncio.Future[Outcome]:
+        byte_count = sum(len(task.json) + _TASK_OVERHEAD_BYTES for task in tasks)
+        refusal = next((task.refusal for task in tasks if task.refusal), None)
+        if self._pending_bytes > 0 and self._pending_bytes + byte_count > self._options.max_pending_bytes:
+            detail = f"the pending enqueues exceed max_pending_bytes={self._options.max_pending_bytes}"
+            refusal = refusal or FenceqError("OVERLOADED", detail)
+        if refusal:  # It waits for its turn too, because its failure must keep its position.
+            tasks, byte_count = [replace(task, json=b"") for task in tasks], 0
+        self._pending_bytes += byte_count
+        deadline = monotonic() + self._options.call_timeout.total_seconds()
+        call = _Call(tasks, byte_count, deadline, refusal, asyncio.get_running_loop().create_future())
+        key = tasks[0].ordering_key
+        if key in self._calls_by_key:
+            self._calls_by_key[key].append(call)
+        else:
+            calls = deque([call])
+            if key is not None:
+                self._calls_by_key[key] = calls
+            self._start_sender(self._send_calls(key, calls))
+        return call.outcome
+
+    def _start_sender(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        sender = asyncio.create_task(coroutine)
+        self._senders.add(sender)
+        sender.add_done_callback(self._senders.remove)
+
+    async def _send_calls(self, key: str | None, calls: deque[_Call]) -> None:
+        while calls:
+            first = calls.popleft()
+            if first.refusal:
+                self._fail_call(first, first.refusal)
+            elif key is None or not self.suspensions.may_be_suspended(key):
+                await self._send_together(_take_followers(first, calls), calls)
+            elif rejection := await self.suspensions.check_call(key, first.tasks, first.deadline):
+                self._finish_call(first, rejection)
+            else:
+                await self._send_together([first], calls)
+        if key is not None:
+            del self._calls_by_key[key]
+
+    async def _send_together(self, batch: list[_Call], waiting_calls: deque[_Call]) -> None:
+        """Returns to `waiting_calls` those of `batch` for which a failure need not be final."""
+        make_try = functools.partial(self._batcher.send_tasks, [task.json for call in batch for task in call.tasks])
+        try:
+            results = iter(await retry_until(batch[0].deadline, make_try))
+        except FenceqError as error:
+            for call in batch:
+                call.may_be_applied |= error.is_outcome_unknown
+                call.must_be_sent_alone = True
+            # Before the deadline, any one call can have caused the failure, so each gets its own answer.
+            if len(batch) == 1 or monotonic() >= batch[0].deadline:
+                self._fail_call(batch.pop(0), error)
+            waiting_calls.extendleft(reversed(batch))
+            return
+        for call in batch:
+            if (key := call.tasks[0].ordering_key) is not None:
+                self.suspensions.record_success(key, call.tasks)
+            self._finish_call(call, [next(results) for _ in call.tasks])
+
+    def _fail_call(self, call: _Call, error: FenceqError) -> None:
+        if (key := call.tasks[0].ordering_key) is not None:
+            self.suspensions.record_failure(key, call.tasks, call.tasks[0].queue)
+        self._finish_call(call, error)
+
+    def _finish_call(self, call: _Call, outcome: Outcome) -> None:
+        self._pending_bytes -= call.byte_count
+        if isinstance(outcome, FenceqError) and call.may_be_applied:
+            outcome = outcome._with_unknown_outcome()
+        if not call.outcome.cancelled():
+            call.outcome.set_result(outcome)
+
+
+def _take_followers(first: _Call, calls: deque[_Call]) -> list[_Call]:
+    """Returns `first`, and the calls of its queue behind it that fit into the same atomic request."""
+    batch = [first]
+    task_count, byte_count = len(first.tasks), first.byte_count
+    while calls and not first.must_be_sent_alone:
+        call = calls[0]
+        task_count += len(call.tasks)
+        byte_count += call.byte_count
+        is_full = task_count > MAX_BATCH_TASKS or byte_count > MAX_BATCH_BYTES
+        if is_full or call.refusal or call.tasks[0].queue != first.tasks[0].queue:
+            break
+        batch.append(calls.popleft())
+    return batch

@@ -1,0 +1,197 @@
+"""Sends single HTTP requests, and chooses the broker. See journal/python-and-go-sdks.md."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import random
+import re
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from time import monotonic
+from typing import Any
+
+import aiohttp
+from yarl import URL
+
+from ._errors import FenceqError
+from ._options import ClientOptions
+
+JsonObject = dict[str, Any]
+
+logger = logging.getLogger("fenceq")
+
+_MAX_BODY_BYTES = 8 << 20
+# A broker works on a request for 5 s, beyond its wait and its transfer.
+_RESPONSE_TIMEOUT_SECONDS = 7.0
+_MIN_LINK_BYTES_PER_SECOND = 32 << 10
+_BODY_TIMEOUT_SECONDS = 90.0
+# Above the wait of a poll, so that an idle worker sends no probes.
+_SILENCE_SECONDS = 1.25
+_MIN_PROBE_TIMEOUT_SECONDS = 1.0
+_MAX_PROBE_TIMEOUT_SECONDS = 8.0
+_TOKEN_REFRESH_SECONDS = 1.0
+_ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}", re.ASCII)
+
+_encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
+
+def encode_json(fields: JsonObject) -> bytes:
+    return _encoder.encode({name: value for name, value in fields.items() if value is not None}).encode()
+
+
+def parse_problem(problem: JsonObject) -> FenceqError:
+    return FenceqError(problem["code"], problem.get("detail", ""))
+
+
+@dataclass(eq=False)
+class Broker:
+    url: str
+    request_timeouts: set[asyncio.Timeout] = field(default_factory=set)
+    """One for each request in flight."""
+    silence_start: float = 0.0
+    probe_timeout_seconds: float = _MIN_PROBE_TIMEOUT_SECONDS
+    monitor: asyncio.Task[None] | None = None
+
+    @property
+    def has_failed_probe(self) -> bool:
+        return self.probe_timeout_seconds > _MIN_PROBE_TIMEOUT_SECONDS
+
+    def record_response(self) -> None:
+        self.silence_start = monotonic()
+        self.probe_timeout_seconds = _MIN_PROBE_TIMEOUT_SECONDS
+
+
+class Transport:
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
+        address_list = [part.strip() for part in (addresses.split(",") if isinstance(addresses, str) else addresses)]
+        if not address_list or not all(map(_ADDRESS_PATTERN.fullmatch, address_list)):
+            raise ValueError(f"addresses must have the form HOST:PORT, but are {address_list}")
+        if options.preferred_address not in (None, *address_list):
+            raise ValueError(f"preferred_address={options.preferred_address} is not among {address_list}")
+        self._tls = None if options.tls_ca_file is None else ssl.create_default_context(cafile=options.tls_ca_file)
+        self._brokers = [Broker(f"{'https' if self._tls else 'http'}://{address}") for address in address_list]
+        self.broker = self._brokers[address_list.index(options.preferred_address or random.choice(address_list))]
+        self._token_file = options.token_file
+        self._token_read_time = monotonic()
+        self._headers = _create_headers(
+            options.token if self._token_file is None else Path(self._token_file).read_text()
+        )
+        self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    async def send_request(
+        self, broker: Broker, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0
+    ) -> JsonObject:
+        """Makes one try. After a failure that another broker might not have, `self.broker` is the next one."""
+        body_bytes = len(body or b"")
+        if body_bytes > _MAX_BODY_BYTES:
+            raise FenceqError("PAYLOAD_TOO_LARGE", f"the request has {body_bytes} bytes, of at most {_MAX_BODY_BYTES}")
+        session = self._get_session()
+        timeout = asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS + wait_seconds + body_bytes / _MIN_LINK_BYTES_PER_SECOND)
+        try:
+            async with timeout:
+                self._monitor_request(broker, timeout)
+                url = URL(broker.url + path, encoded=True)
+                headers = self._get_headers()
+                async with session.request(method, url, data=body, headers=headers, allow_redirects=False) as response:
+                    broker.record_response()
+                    if not response.content.is_eof() and not timeout.expired():
+                        timeout.reschedule(asyncio.get_running_loop().time() + _BODY_TIMEOUT_SECONDS)
+                    return _parse_response(response.status, await response.read())
+        except FenceqError as error:
+            failure = error
+        except aiohttp.ClientConnectorError as error:
+            failure = FenceqError("UNAVAILABLE", f"cannot connect to {broker.url}: {error.os_error}")
+        except (aiohttp.ClientError, OSError) as error:
+            # Some of these errors hold the request's headers, so only the type is kept.
+            failure = FenceqError("OUTCOME_UNKNOWN", f"{broker.url} did not answer: {type(error).__name__}")
+        finally:
+            broker.request_timeouts.discard(timeout)
+        self.record_failure(broker, failure)
+        raise failure
+
+    def record_failure(self, broker: Broker, failure: FenceqError) -> None:
+        if broker is self.broker and failure.code in ("UNAVAILABLE", "OUTCOME_UNKNOWN"):
+            self.broker = self._brokers[(self._brokers.index(broker) + 1) % len(self._brokers)]
+            logger.info("Continuing at %s after %s", self.broker.url, failure)
+
+    async def close(self) -> None:
+        self._is_closed = True
+        monitors = [broker.monitor for broker in self._brokers if broker.monitor]
+        for monitor in monitors:
+            monitor.cancel()
+        await asyncio.gather(*monitors, return_exceptions=True)
+        if self._session:
+            await self._session.close()
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        if self._session is None:
+            # The callers limit their requests. A limit here would let waiting polls delay lease extensions.
+            connector = aiohttp.TCPConnector(limit=0, ssl=self._tls or True)
+            self._session = aiohttp.ClientSession(
+                connector=connector, timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
+            )
+        return self._session
+
+    def _get_headers(self) -> dict[str, str]:
+        if self._token_file is not None and monotonic() - self._token_read_time >= _TOKEN_REFRESH_SECONDS:
+            self._token_read_time = monotonic()
+            try:
+                self._headers = _create_headers(Path(self._token_file).read_text())
+            except (OSError, ValueError):
+                logger.warning("Keeping the previous token, because %s is unreadable or invalid", self._token_file)
+        return self._headers
+
+    def _monitor_request(self, broker: Broker, timeout: asyncio.Timeout) -> None:
+        if not broker.request_timeouts:
+            broker.silence_start = monotonic()
+        broker.request_timeouts.add(timeout)
+        if broker.monitor is None or broker.monitor.done():
+            broker.monitor = asyncio.create_task(self._monitor_broker(broker))
+
+    async def _monitor_broker(self, broker: Broker) -> None:
+        """Ends the requests of a broker that is silent and fails a probe, as a paused or unreachable one does."""
+        while broker.request_timeouts:
+            remaining_seconds = broker.silence_start + _SILENCE_SECONDS - monotonic()
+            if remaining_seconds > 0:
+                await asyncio.sleep(remaining_seconds)
+                continue
+            probe_start = monotonic()
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with asyncio.timeout(broker.probe_timeout_seconds):
+                    async with self._get_session().get(broker.url + "/healthz", allow_redirects=False) as response:
+                        await response.read()
+                    if response.status < 500:
+                        broker.record_response()
+            if broker.silence_start < probe_start:
+                # On a slow link, the requests themselves can delay the probe, so the next one gets more time.
+                broker.probe_timeout_seconds = min(2 * broker.probe_timeout_seconds, _MAX_PROBE_TIMEOUT_SECONDS)
+                while broker.request_timeouts:
+                    if not (timeout := broker.request_timeouts.pop()).expired():
+                        timeout.reschedule(0)
+
+
+def _create_headers(token: str | None) -> dict[str, str]:
+    headers = {"Content-Type": "application/json"}
+    if token is None:
+        return headers
+    if not re.fullmatch(r"[!-~]+", token.strip()):
+        raise ValueError("the token must be one word of printable ASCII characters")
+    return {**headers, "Authorization": f"Bearer {token.strip()}"}
+
+
+def _parse_response(status: int, body: bytes) -> JsonObject:
+    with contextlib.suppress(ValueError):
+        document = json.loads(body)
+        if isinstance(document, dict) and status == 200:
+            return document
+        if isinstance(document, dict) and "code" in document and "retryable" in document:
+            raise parse_problem(document)
+    is_refusal = 300 <= status < 500 and status not in (408, 429)
+    detail = f"the response with HTTP status {status} is not a broker's"
+    raise FenceqError("INVALID_ARGUMENT" if is_refusal else "OUTCOME_UNKNOWN", detail)

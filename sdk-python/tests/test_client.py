@@ -1,0 +1,168 @@
+"""Tests what is specific to Python. The scenarios and the order of calls are tested in system-tests."""
+
+import asyncio
+import json
+import os
+import sys
+import threading
+import uuid
+from collections.abc import Callable, Iterator
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from queue import SimpleQueue
+from typing import Any
+
+import pytest
+
+from fenceq import AsyncClient, Client, ClientOptions, FenceqError, OrderingKeySuspendedError, Task, TaskRequest
+
+LEASED_TASK = {
+    "queue": "q", "taskKey": "charge", "taskId": "1", "attempt": 1, "partition": 0, "idempotencyKey": "i",
+    "payloadBase64": "/w==", "enqueuedAt": 0, "leaseMillis": 60_000, "receipt": "r",
+}
+
+
+class StubBroker(ThreadingHTTPServer):
+    """Commits every enqueue, refuses requests that name the queue "foreign", and hands out one task."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), StubHandler)
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.ready_tasks = [LEASED_TASK]
+        self.outcomes: SimpleQueue[dict[str, Any]] = SimpleQueue()
+
+
+class StubHandler(BaseHTTPRequestHandler):
+    server: StubBroker
+
+    def do_GET(self) -> None:
+        if "/tasks/" in self.path:
+            self.send_json(404, {"code": "TASK_NOT_FOUND", "retryable": False})
+        else:
+            self.send_json(200, {"orderingGroup": self.path.split("/")[-1].split(".")[0]})
+
+    def do_POST(self) -> None:
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if self.path == "/v1/leases":
+            tasks, self.server.ready_tasks = self.server.ready_tasks, []
+            self.send_json(200, {"tasks": tasks})
+        elif self.path != "/v1/tasks":
+            self.server.outcomes.put(request)
+            self.send_json(200, {})
+        elif any(task["queue"] == "foreign" for task in request["tasks"]):
+            self.send_json(403, {"code": "PERMISSION_DENIED", "retryable": False})
+        else:
+            result = {"task": {"taskId": "1", "partition": 0, "duplicate": False, "state": "ready"}}
+            self.send_json(200, {"results": [result] * len(request["tasks"])})
+
+    def send_json(self, status: int, document: object) -> None:
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+
+@pytest.fixture
+def broker() -> Iterator[StubBroker]:
+    with StubBroker() as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def client(broker: StubBroker) -> Iterator[Client]:
+    with Client(broker.address) as client:
+        yield client
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"payload": 12.5}, {"payload": "\ud800"}, {"task_key": uuid.uuid4()}, {"delay": 5}, {"run_at": datetime.now()}],
+)
+def test_invalid_task_suspends_only_its_group(client: Client, fields: dict[str, Any]) -> None:
+    valid_fields: dict[str, Any] = {"task_key": "charge", "payload": "", "ordering_key": "7"}
+    refund = TaskRequest("refund", "", ordering_key="7")
+    with pytest.raises(FenceqError, match="INVALID_ARGUMENT"):
+        client.enqueue_task("pay.charges", TaskRequest(**valid_fields | fields))
+    with pytest.raises(OrderingKeySuspendedError):
+        client.enqueue_task("pay.refunds", refund)
+    client.enqueue_task("mail.receipts", refund)
+    client.resume_ordering_key("mail.receipts", "7")
+    with pytest.raises(OrderingKeySuspendedError):
+        client.enqueue_task("pay.refunds", refund)
+    client.resume_ordering_key("pay.charges", "7")
+    client.enqueue_task("pay.refunds", refund)
+
+
+def test_refusal_of_a_request_fails_only_its_cause(broker: StubBroker) -> None:
+    async def enqueue_tasks() -> None:
+        async with AsyncClient(broker.address) as client:
+            refused, allowed = (client.enqueue_task(queue, TaskRequest("charge", "")) for queue in ("foreign", "own"))
+            assert (await allowed).task_id == 1
+            with pytest.raises(FenceqError, match="PERMISSION_DENIED"):
+                await refused
+
+    asyncio.run(enqueue_tasks())
+
+
+def test_full_buffer_suspends_key_and_cancellation_does_not(broker: StubBroker) -> None:
+    async def enqueue_tasks() -> None:
+        async with AsyncClient(broker.address, ClientOptions(max_pending_bytes=2000)) as client:
+            first, second, large, last = (
+                client.enqueue_task("q", TaskRequest(f"task-{index}", bytes(size), ordering_key="7"))
+                for index, size in enumerate([0, 0, 2000, 0])
+            )
+            first.cancel()
+            await second
+            with pytest.raises(FenceqError, match="OVERLOADED"):
+                await large
+            with pytest.raises(OrderingKeySuspendedError):
+                await last
+
+    asyncio.run(enqueue_tasks())
+
+
+def test_key_with_too_many_failed_tasks_needs_a_resume(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("fenceq._suspensions._MAX_FAILED_TASKS_PER_KEY", 1)
+    requests = [TaskRequest(task_key, "", ordering_key="7") for task_key in ("charge", "refund")]
+    with pytest.raises(FenceqError, match="PERMISSION_DENIED"):
+        client.enqueue_tasks("foreign", requests)
+    with pytest.raises(OrderingKeySuspendedError, match="many enqueues"):
+        client.enqueue_task("foreign", requests[0])
+    client.resume_ordering_key("foreign", "7")
+    client.enqueue_tasks("own", requests)
+
+
+@pytest.mark.parametrize(
+    ("handler", "expected_error"),
+    [
+        (lambda task: sys.exit(), "SystemExit"),
+        (lambda task: next(iter(())), "StopIteration"),
+        (lambda task: (yield), "its work has not run"),
+        (lambda task: task.payload.decode(), "0xff"),
+    ],
+)
+def test_unusual_handler_fails_its_task(
+    broker: StubBroker, client: Client, handler: Callable[[Task], object], expected_error: str
+) -> None:
+    client.start_worker("q", handler)
+    assert expected_error in broker.outcomes.get(timeout=30)["error"]
+
+
+def test_closed_or_forked_client_refuses_calls(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as child:
+        child.setattr(os, "getpid", lambda: 0)
+        with pytest.raises(RuntimeError, match="fork"):
+            client.enqueue_task("q", TaskRequest("charge", ""))
+    pending = client.submit_task("q", TaskRequest("charge", ""))
+    client.close()
+    assert pending.result(0).task_id == 1
+    with pytest.raises(RuntimeError, match="closed"):
+        client.enqueue_task("q", TaskRequest("charge", ""))
+
+
+def test_token_appears_in_no_text() -> None:
+    options = ClientOptions(token="ID.secret\nX: y")
+    with pytest.raises(ValueError, match="token") as refusal:
+        AsyncClient("127.0.0.1:1", options)
+    assert "secret" not in f"{options} {refusal.value}"

@@ -4,7 +4,7 @@ import { convertArguments, FenceqError } from "./errors.js";
 import { createProblem, type KeyHistoryEntry } from "./protocol.js";
 import type { DeepPartial, OrderingKey, Queue, QueueSettings, RepairAction, RepairResult } from "./protocol.js";
 import type { RateLimit, RepairTasksRequest, SuccessorAction, TaskPayload, TaskState, TaskStatus } from "./protocol.js";
-import type { Group, RepairTaskRequest, UpdateGroupRequest } from "./protocol.js";
+import type { Group, ListEventsResponse, RepairTaskRequest, UpdateGroupRequest } from "./protocol.js";
 import { toEpochMillis } from "./task-request.js";
 
 /**
@@ -46,6 +46,14 @@ export class FenceqAdmin {
   /** Changes the settings of an ordering group that are present in `settings`. */
   updateGroup(group: string, settings: Omit<UpdateGroupRequest, "group" | "requestId">): Promise<Group> {
     return this.#client.call("updateGroup", { ...settings, group });
+  }
+
+  /**
+   * Reads the next page of a group's change feed, and waits up to `waitMillis`, at most 60,000, for its first event.
+   * Pass the previous page's cursor, or none to start at the oldest retained event.
+   */
+  listEvents(group: string, cursor = "", waitMillis = 0): Promise<ListEventsResponse> {
+    return this.#client.call("listEvents", { group, cursor, waitMillis });
   }
 
   /** Creates a rate limit or changes its rate. It holds for all queues together whose `rateLimit` names it. */

@@ -12,3 +12,8 @@ export function createProblem(code: ErrorCode, detail: string): Problem {
 export function createProblemResponse(code: ErrorCode, detail: string): Response {
   return { id: 0, problem: createProblem(code, detail) };
 }
+
+/** Returns the argument of a query that can wait. It changes nothing, so a repeat can wait for the remaining time. */
+export function findWaitingQuery(request: Request): { waitMillis?: number } | undefined {
+  return request.listEvents;
+}

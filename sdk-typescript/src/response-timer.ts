@@ -1,4 +1,4 @@
-import type { Request } from "./protocol.js";
+import { findWaitingQuery, type Request } from "./protocol.js";
 
 /** Slightly above the 5 s after which a broker answers with a timeout. */
 const UNANSWERED_TIMEOUT_MILLIS = 5_250;
@@ -39,7 +39,8 @@ export class ResponseTimer {
       sent.waitedMillis = hasProgress && id > this.highestAnsweredIdAtLastTick ? 0 : sent.waitedMillis + waitedMillis;
       maxFrameBytes = Math.max(maxFrameBytes, sent.frameBytes);
       const transferMillis = Math.floor(maxFrameBytes / MIN_BYTES_PER_MILLI);
-      const lateMillis = sent.waitedMillis - transferMillis - Math.max(0, request.leaseTasks?.waitMillis ?? 0);
+      const waitMillis = (request.leaseTasks ?? findWaitingQuery(request))?.waitMillis ?? 0;
+      const lateMillis = sent.waitedMillis - transferMillis - Math.max(0, waitMillis);
       if (lateMillis >= RESPONSE_TIMEOUT_MILLIS) sent.exchange.deadlineMillis = nowMillis;
       isLosingRequests ||= id > this.highestAnsweredId && lateMillis >= getUnansweredTimeoutMillis(request);
     }

@@ -1,7 +1,8 @@
 import type { Exchange } from "./broker-stream.js";
 import { countDueElements, insertByDeadline } from "./deadline-order.js";
 import type { RequestRouter } from "./request-router.js";
-import { createProblem, type Operation, type Problem, type Request, type Response } from "./protocol.js";
+import { createProblem, findWaitingQuery } from "./protocol.js";
+import type { Operation, Problem, Request, Response } from "./protocol.js";
 import { RetryPolicy } from "./retry-policy.js";
 import type { TaskPosition } from "./task-position.js";
 import { getTimeMillis, schedule } from "./time.js";
@@ -69,8 +70,8 @@ export class RetryingCaller {
       const isUnsafe = mayBeApplied && call.operation.startsWith("repair");
       if (problem.retryable && !isUnsafe) {
         const delayMillis = isStreamLost ? 0 : this.retryPolicy.reserveRetryDelayMillis(retryCount++);
-        if (getTimeMillis() + delayMillis < call.deadlineMillis) {
-          exchange.deadlineMillis = call.deadlineMillis;
+        if (getTimeMillis() + delayMillis < deadlineMillis) {
+          exchange.deadlineMillis = deadlineMillis;
           if (isStreamLost) send();
           else this.scheduleRetry(retryingCall, problem, delayMillis);
           return;
@@ -78,7 +79,12 @@ export class RetryingCaller {
       }
       callback({ id: 0, problem }, mayBeApplied);
     };
-    const { request, byteCount, deadlineMillis } = call;
+    const { request, byteCount } = call;
+    // The wait of a query extends the deadline, and all tries share that wait.
+    const query = findWaitingQuery(request);
+    const waitMillis = query?.waitMillis ?? 0;
+    const waitEndMillis = waitMillis > 0 ? getTimeMillis() + waitMillis : 0;
+    const deadlineMillis = call.deadlineMillis + Math.max(0, waitMillis);
     const exchange: Exchange = {
       request,
       byteCount,
@@ -92,6 +98,7 @@ export class RetryingCaller {
       if (timeoutMillis < MAX_SENT_TIMEOUT_MILLIS && call.operation.startsWith("enqueue")) {
         request.timeoutMillis = timeoutMillis;
       }
+      if (query && waitMillis > 0) query.waitMillis = Math.max(0, Math.ceil(waitEndMillis - getTimeMillis()));
       this.router.send(exchange);
     };
     const queue = (request.enqueueTask ?? request.enqueueTasks?.tasks.at(0))?.queue;

@@ -188,6 +188,20 @@ class ApiCommandTest {
     }
 
     @Test
+    void printsChangeFeed() throws Exception {
+        runSuccessfully("queue create audited --group audited");
+        assertEquals(4, runCommand("group events audited").exitStatus());
+        assertEquals(
+                604_800_000,
+                readJson("group update audited --event-retention 7d")
+                        .get("eventRetentionMillis")
+                        .asLong());
+        runSuccessfully("task enqueue audited transfer-1 --payload x");
+        assertEquals("enqueued", readJson("group events audited").get("type").asText());
+        assertTrue(runSuccessfully("group show audited").contains("7d"));
+    }
+
+    @Test
     void sharesRateLimitBetweenQueues() throws Exception {
         assertEquals(
                 3,

@@ -11,6 +11,8 @@ import io.fenceq.protocol.v1.GetRateLimitRequest;
 import io.fenceq.protocol.v1.GetTaskPayloadRequest;
 import io.fenceq.protocol.v1.Group;
 import io.fenceq.protocol.v1.KeyHistoryEntry;
+import io.fenceq.protocol.v1.ListEventsRequest;
+import io.fenceq.protocol.v1.ListEventsResponse;
 import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.ListKeyHistoryResponse;
 import io.fenceq.protocol.v1.ListQueuesRequest;
@@ -38,6 +40,7 @@ import io.fenceq.protocol.v1.TaskStatus;
 import io.fenceq.protocol.v1.UpdateGroupRequest;
 import io.fenceq.protocol.v1.UpdateOrderingKeyRequest;
 import io.fenceq.protocol.v1.UpdateQueueRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
@@ -95,6 +98,16 @@ public final class FenceqAdmin {
     @CanIgnoreReturnValue
     public Group updateGroup(UpdateGroupRequest update) {
         return caller.apply(Request.newBuilder().setUpdateGroup(update)).getUpdateGroup();
+    }
+
+    /**
+     * Reads the next page of a group's change feed, and waits up to {@code wait}, at most 60 s, for its first event. Pass the
+     * previous page's cursor, or the empty string to start at the oldest retained event.
+     */
+    public ListEventsResponse listEvents(String group, String cursor, Duration wait) {
+        var listing =
+                ListEventsRequest.newBuilder().setGroup(group).setCursor(cursor).setWaitMillis(wait.toMillis());
+        return caller.apply(Request.newBuilder().setListEvents(listing)).getListEvents();
     }
 
     /** Creates a rate limit or changes its rate. It holds for all queues together whose {@code rateLimit} names it. */

@@ -97,7 +97,7 @@ public final class Producer {
         };
         Problem refusal = reserveBuffer(requestBytes);
         if (refusal == null) {
-            caller.call(addRequestId(request), computeDeadlineMillis(), callback);
+            caller.callAndWait(addRequestId(request), computeDeadlineMillis(), callback);
         } else {
             callback.onResult(Response.newBuilder().setProblem(refusal).build(), false);
         }

@@ -1,5 +1,6 @@
 package io.fenceq.client;
 
+import io.fenceq.protocol.Waits;
 import java.util.Map;
 
 /**
@@ -42,7 +43,9 @@ final class ResponseTimer {
             maxFrameBytes = Math.max(maxFrameBytes, exchange.frameBytes);
             long lateMillis = exchange.waitedMillis
                     - maxFrameBytes / MIN_BYTES_PER_MILLI
-                    - Math.max(0, exchange.request.getLeaseTasks().getWaitMillis());
+                    - Math.max(
+                            0,
+                            exchange.request.getLeaseTasks().getWaitMillis() + Waits.getWaitMillis(exchange.request));
             if (lateMillis >= RESPONSE_TIMEOUT_MILLIS) exchange.deadlineMillis = nowMillis;
             isLosingRequests |=
                     entry.getKey() > highestAnsweredId && lateMillis >= getUnansweredTimeoutMillis(exchange);

@@ -2,6 +2,7 @@ package io.fenceq.client;
 
 import io.fenceq.protocol.Enqueues;
 import io.fenceq.protocol.Problems;
+import io.fenceq.protocol.Waits;
 import io.fenceq.protocol.v1.CallOrder;
 import io.fenceq.protocol.v1.EnqueueResult;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -49,12 +50,28 @@ final class RetryingCaller {
         new RetryingCall(request, null, deadlineMillis, callback).send();
     }
 
+    /** Like {@link #call}, but the {@linkplain Waits wait} of a query extends the deadline, and all tries share that wait. */
+    void callAndWait(Request.Builder request, long deadlineMillis, Callback callback) {
+        long waitMillis = Waits.getWaitMillis(request);
+        if (waitMillis <= 0 || waitMillis > Waits.MAX_WAIT_MILLIS) {
+            call(request, deadlineMillis, callback);
+            return;
+        }
+        long waitEndMillis = environment.getTimeMillis() + waitMillis;
+        new RetryingCall(request, null, deadlineMillis + waitMillis, callback) {
+            @Override
+            void prepareRequest(BrokerStream stream, long nowMillis) {
+                Waits.setWaitMillis(request, Math.max(0, Math.min(waitMillis, waitEndMillis - nowMillis)));
+            }
+        }.send();
+    }
+
     /** Sends an enqueue whose first task has {@code position}. */
     void enqueueTasks(Request.Builder request, TaskPosition position, long deadlineMillis, Callback callback) {
         new RetryingCall(request, position, deadlineMillis, callback).send();
     }
 
-    private final class RetryingCall extends Exchange implements EnqueueWindows.Call {
+    private class RetryingCall extends Exchange implements EnqueueWindows.Call {
         private final long callDeadlineMillis;
         private final Callback callback;
         private final @Nullable TaskPosition position;

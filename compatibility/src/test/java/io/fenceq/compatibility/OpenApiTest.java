@@ -70,6 +70,7 @@ class OpenApiTest {
         callOperation(
                 "createQueue", "{'queue': 'q', 'orderingGroup': 'g', 'leaseMillis': 600000, 'labels': {'a': 'b'}}");
         callOperation("updateQueue", "{'queue': 'q', 'maxDispatchPerSecond': 1000.5, 'removedLabels': ['a']}");
+        callOperation("updateGroup", "{'group': 'g', 'eventRetentionMillis': 600000}");
         String keyed = "'queue': 'q', 'orderingKey': 'k'";
         callOperation("enqueueTask", "{" + keyed + ", 'taskKey': 'text', 'payload': 'p', 'headers': {'a': 'b'}}");
         String recurring =
@@ -91,7 +92,10 @@ class OpenApiTest {
         callOperation("getTask", "{" + keyed + ", 'taskKey': 'text'}");
         callOperation("getTaskPayload", "{" + keyed + ", 'taskKey': 'text', 'reason': 'review'}");
         callOperation("getGroup", "{'group': 'g'}");
-        callOperation("updateGroup", "{'group': 'g'}");
+
+        assertFalse(callOperation("listEvents", "{'group': 'g', 'pageSize': 100}")
+                .required("events")
+                .isEmpty());
         callOperation("getPermissions", "{}");
         callOperation("listBacklogs", "{'sortBy': 'blockedTasks'}");
         callOperation("listTasks", "{'queue': 'q', 'state': 'blocked', 'pageSize': 1}");

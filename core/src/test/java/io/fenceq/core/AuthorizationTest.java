@@ -52,7 +52,8 @@ class AuthorizationTest {
         READ       | list_queues {prefix: '$.'}
         ADMINISTER | create_queue {queue: '$.new' ordering_group: 'billing.own'}
         ADMINISTER | create_queue {queue: 'billing.new' ordering_group: '$.own'}
-        ADMINISTER | update_group {group: '$.own'}
+        READ       | list_events {group: '$.own'}
+            ADMINISTER | update_group {group: '$.own'}
             ADMINISTER | update_queue {queue: '$.own'}
         ADMINISTER | update_queue {queue: 'billing.own' settings {rate_limit: '$.bank'}}
         ADMINISTER | create_queue {queue: 'billing.new' ordering_group: 'billing.own' settings {rate_limit: '$.bank'}}

@@ -72,7 +72,9 @@ public final class HttpProblems {
             case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
             case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
             case QUEUE_NOT_FOUND, GROUP_NOT_FOUND, TASK_NOT_FOUND, RATE_LIMIT_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-            case TASK_KEY_CONFLICT,
+            case CURSOR_EXPIRED, HISTORY_CHANGED -> HttpResponseStatus.GONE;
+            case FEED_DISABLED,
+                    TASK_KEY_CONFLICT,
                     TASK_STATE_CONFLICT,
                     PREDECESSOR_MISSING,
                     QUEUE_CONFLICT,

@@ -7,6 +7,7 @@ import { renderCluster, renderOverview } from "./cluster-pages.js";
 import { closeDialogs, formatFailure, hideNotice, showFailure } from "./dialogs.js";
 import { createBadge, createElement, createUserText, formatRoute, formatTime, updateNode } from "./dom.js";
 import { restoreFocus } from "./focus.js";
+import { renderGroup } from "./group-page.js";
 import { renderQueue, renderQueues } from "./queue-pages.js";
 import { coversAllQueues, loadPermissions } from "./scope.js";
 import { renderSearch } from "./search-page.js";
@@ -20,6 +21,7 @@ const RENDERERS_BY_PAGE = new Map([
   ["", renderOverview],
   ["queues", renderQueues],
   ["queue", renderQueue],
+  ["group", renderGroup],
   ["key", renderKey],
   ["task", renderTask],
   ["search", renderSearch],

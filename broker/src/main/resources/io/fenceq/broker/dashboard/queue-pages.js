@@ -23,7 +23,7 @@ import {
   getEmptyPageText,
   getPageToken,
 } from "./dom.js";
-import { countUnfinishedTasks, coversAllQueues, fetchBacklogs, fetchQueues, formatScope } from "./scope.js";
+import { countUnfinishedTasks, coversAllQueues, coversQueue, fetchBacklogs, fetchQueues, formatScope } from "./scope.js";
 import { createTaskColumns } from "./task-pages.js";
 
 const PAGE_SIZE = 50;
@@ -203,7 +203,9 @@ function describeQueue({ completed, cancelled, continued }) {
 
 function createSettings(queue, sharedLimit) {
   return createDescriptionList({
-    "Ordering group": queue.orderingGroup,
+    "Ordering group": coversQueue(queue.orderingGroup)
+      ? createLink("group", { group: queue.orderingGroup }, queue.orderingGroup)
+      : queue.orderingGroup,
     Lease: formatDuration(queue.leaseMillis),
     "Max attempts": queue.maxAttempts || "no limit",
     "Retry backoff": `${formatDuration(queue.retryInitialMillis)} to ${formatDuration(queue.retryMaxMillis)}`,

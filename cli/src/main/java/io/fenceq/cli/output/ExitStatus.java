@@ -25,7 +25,10 @@ public enum ExitStatus {
         return switch (failure.getCode()) {
             case INVALID_ARGUMENT, PAYLOAD_TOO_LARGE -> INVALID_ARGUMENT;
             case QUEUE_NOT_FOUND, GROUP_NOT_FOUND, TASK_NOT_FOUND, RATE_LIMIT_NOT_FOUND -> NOT_FOUND;
-            case TASK_KEY_CONFLICT,
+            case FEED_DISABLED,
+                    CURSOR_EXPIRED,
+                    HISTORY_CHANGED,
+                    TASK_KEY_CONFLICT,
                     QUEUE_CONFLICT,
                     TASK_STATE_CONFLICT,
                     PREDECESSOR_MISSING,

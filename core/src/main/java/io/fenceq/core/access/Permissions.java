@@ -107,6 +107,9 @@ public final class Permissions {
                         request.getUpdateQueue().getLabelsMap());
             case GET_GROUP ->
                 findReachProblem(principal, "group", request.getGetGroup().getGroup());
+            case LIST_EVENTS ->
+                findNameProblem(
+                        principal, Action.READ, "group", request.getListEvents().getGroup());
             case UPDATE_GROUP ->
                 findNameProblem(
                         principal,
@@ -195,7 +198,7 @@ public final class Permissions {
         if (principal.isAnonymous()) return false;
         return switch (request.getOperationCase()) {
             case ENQUEUE_TASK, ENQUEUE_TASKS -> false;
-            case REPAIR_TASK -> true;
+            case REPAIR_TASK, UPDATE_ORDERING_KEY -> true;
             default -> isRestricted(principal);
         };
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * dataLoss                           a DataLossMarker, until the shard is reconciled
  * dataLoss/1                         the latest marker and the time of the reopening, from then on
  * format                             FormatRecord
+ * format/0/{groupId}                 FeedRecord; see {@code FeedRows}
  * format/1                           PartitionTotals of the shard
  * format/1/{queueId}                 PartitionTotals of a resident partition
  * partition/{queueId}/{0|1}          QueueDescriptor, PartitionRecord
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * wallTimer/{runAt}/{taskId}         TaskPointer of a task that awaits a wall-clock time
  * successor/{key row}/{taskId}       TaskPointer of a task behind its key's current task
  * pausedKey/{digest}                 empty; the ordering key is paused
+ * events/{feedId}/{endOffset}/{n}    n events of a change feed; see {@code FeedRows}
  * retiredCount/{stream}              the number of hashes of a stream of {@code RetiredKeyLog}
  * retiredHashes/{stream}/{index}     hashes of the keys of completed and cancelled tasks
  * history/{digest}/{position}        HistoryRecord; see {@code KeyHistory}
@@ -84,6 +86,7 @@ public final class RowKeys {
     public static final byte RETIRED_COUNT = 0x41;
     public static final byte RETIRED_HASHES = 0x42;
     public static final byte FAIR_READY = 0x43;
+    public static final byte EVENTS = 0x48;
     /** Plus the number of the state. */
     public static final byte STATE_INDEX = 0x10;
 

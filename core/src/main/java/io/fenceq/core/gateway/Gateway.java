@@ -15,6 +15,7 @@ import io.fenceq.core.gateway.directory.LabelMigration;
 import io.fenceq.core.gateway.directory.QueueDirectory;
 import io.fenceq.core.gateway.dispatch.Polls;
 import io.fenceq.core.gateway.dispatch.WorkerPools;
+import io.fenceq.core.gateway.feed.EventListings;
 import io.fenceq.core.gateway.request.ClusterRequests;
 import io.fenceq.core.gateway.request.GroupRequests;
 import io.fenceq.core.gateway.request.PayloadRequests;
@@ -28,6 +29,7 @@ import io.fenceq.core.gateway.routing.CallerStatus;
 import io.fenceq.core.gateway.routing.PeerConnector;
 import io.fenceq.core.gateway.routing.PermitRelay;
 import io.fenceq.core.gateway.routing.Router;
+import io.fenceq.core.gateway.routing.WaitingCalls;
 import io.fenceq.core.membership.ClusterSnapshot;
 import io.fenceq.core.membership.KnownMembership;
 import io.fenceq.core.metrics.CoreMetrics;
@@ -62,6 +64,8 @@ public final class Gateway implements Role {
     private final UnaryRefusalPacer refusalPacer;
     private final QueueRequests queueRequests;
     private final GroupRequests groupRequests;
+    private final EventListings eventListings;
+    private final WaitingCalls waitingCalls = new WaitingCalls();
     final TaskRequests taskRequests;
     private final PayloadRequests payloadRequests;
     private final TaskListings taskListings;
@@ -102,7 +106,8 @@ public final class Gateway implements Role {
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());
 
         queueRequests = new QueueRequests(router, directory);
-        groupRequests = new GroupRequests(router);
+        groupRequests = new GroupRequests(router, directory.fanOutLimiter);
+        eventListings = new EventListings(router, directory.fanOutLimiter);
         taskRequests = new TaskRequests(router, directory, validator);
         payloadRequests = new PayloadRequests(taskRequests);
         taskListings = new TaskListings(router, directory, taskRequests);
@@ -220,6 +225,7 @@ public final class Gateway implements Role {
     @Override
     public void startDraining() {
         polls.startDraining();
+        waitingCalls.startDraining();
         streams.startDraining();
     }
 
@@ -277,6 +283,7 @@ public final class Gateway implements Role {
             case LIST_QUEUES -> queueRequests.listQueues(call, request);
             case SET_RATE_LIMIT, GET_RATE_LIMIT, DELETE_RATE_LIMIT, LIST_RATE_LIMITS ->
                 queueRequests.routeToCatalog(call, request);
+            case LIST_EVENTS -> eventListings.listEvents(waitingCalls.addWait(call, request), request.getListEvents());
             case GET_GROUP -> groupRequests.getGroup(call, request);
             case UPDATE_GROUP -> groupRequests.updateGroup(call, request);
             case GET_TASK_PAYLOAD -> payloadRequests.getTaskPayload(call, request);

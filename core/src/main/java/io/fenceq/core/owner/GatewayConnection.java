@@ -192,6 +192,7 @@ final class GatewayConnection implements LinkListener<GatewayFrame>, ShardCall.R
                 || answer.hasListTasks()
                 || answer.hasGetOrderingKey()
                 || answer.hasGetTask()
+                || result.hasFeedPage()
                 || result.getQueuesCount() > 1;
         ShardResponse response =
                 isQuery && result.getSerializedSize() > MemoryBudget.SMALL_MESSAGE_BYTES && !isWritable()

@@ -9,6 +9,7 @@ import io.fenceq.core.lease.ShardReader;
 import io.fenceq.core.lease.Tenure;
 import io.fenceq.core.proto.PartitionTotals;
 import io.fenceq.core.ratelimit.PartitionLimiter.Permit;
+import io.fenceq.core.shard.feed.Feeds;
 import io.fenceq.core.shard.lifecycle.TaskLifecycle;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
@@ -46,6 +47,7 @@ public final class Shard {
 
     public final ShardStorage storage;
     public final CombinedTasks combinedTasks;
+    public final Feeds feeds;
     private final ShardLeaseRenewal leaseRenewal;
     private final LeaseScanner leaseScanner;
     /** Maintained by {@link LeaseNotices}. */
@@ -67,11 +69,13 @@ public final class Shard {
         dataLoss = new DataLossRow(storage);
         partitions = new Partitions(storage, resources.partitions, new OperationStarter(), listener);
         operations = new OperationScheduler(storage, partitions, resources.getOperationMemory(location.group()));
+        feeds = new Feeds(storage, partitions);
         lifecycle = new TaskLifecycle(
                 storage,
                 partitions,
                 operations,
                 dataLoss,
+                feeds,
                 new ForeignShardReader(resources.pipelines, this::isClosed),
                 resources.rowKeys,
                 resources.partitions.leaseBudget);
@@ -219,6 +223,7 @@ public final class Shard {
         storage.filters.close();
         storage.rows.close();
         operations.close();
+        storage.waiters.close();
         lifecycle.deadlines.close();
         leaseRenewal.close();
         leaseScanner.close();
@@ -266,6 +271,7 @@ public final class Shard {
             storage.filters.encodeChanges(mutations);
             partitions.resident.encodeChanges(mutations);
             lifecycle.encodeChanges(mutations);
+            feeds.encodeChanges(mutations);
         }
 
         @Override

@@ -37,7 +37,7 @@ public final class TaskViews {
                 LeasedTask.TASK_KEY_FIELD_NUMBER,
                 record.originQueueId == 0
                         ? record.taskKey
-                        : formatTaskKey(shard, task).getBytes(UTF_8));
+                        : shard.partitions.formatTaskKey(task).getBytes(UTF_8));
         output.writeBytes(LeasedTask.ORDERING_KEY_FIELD_NUMBER, record.orderingKey);
         byte[] body = requireNonNull(task.body);
         for (var input = new FieldReader(body, 0, body.length); input.hasRemaining(); ) {
@@ -60,17 +60,6 @@ public final class TaskViews {
     public static TaskStatus createStatus(RequestOperation operation, TaskRow task) {
         return createStatus(
                 operation, task, operation.shard.partitions.getOriginPartition(task), task.record.getTaskKey(), null);
-    }
-
-    /** Returns the task key of the current step of an unfinished or dead-lettered task. */
-    public static String formatTaskKey(Shard shard, TaskRow task) {
-        if (task.record.originQueueId == 0) return task.record.getTaskKey();
-        return new StepKey(
-                        shard.getPartition(task).getQueueName(),
-                        task.record.getStep(),
-                        shard.partitions.getOriginPartition(task).getQueueName(),
-                        task.record.getTaskKey())
-                .format();
     }
 
     /** {@code stepKey} is the key by which the task was found, unless that is the key of its enqueue. */
@@ -110,7 +99,7 @@ public final class TaskViews {
         if (task.isScheduled()) status.setScheduleAt(task.getWallDueMillis());
         if (record.getStep() > 1) status.setStep(record.getStep());
         if (record.originQueueId != 0)
-            status.setQueue(shard.getPartition(task).getQueueName()).setTaskKey(formatTaskKey(shard, task));
+            status.setQueue(shard.getPartition(task).getQueueName()).setTaskKey(shard.partitions.formatTaskKey(task));
         return status.build();
     }
 }

@@ -59,6 +59,7 @@ public final class Checkers {
                 new QueueLabels(state),
                 new ChangesApplyOnce(state),
                 new KeyHistories(state),
+                new ChangeFeeds(state),
                 new SearchResults(state));
         store.setCommitListener(this::checkCommit);
     }

@@ -53,6 +53,7 @@ public final class CommittedState {
             Set.of(RowKeys.DEDUPLICATION, RowKeys.BUCKET, RowKeys.RETIRED_COUNT, RowKeys.RETIRED_HASHES);
 
     final List<CommittedShard> shards;
+    final CommittedFeeds feeds = new CommittedFeeds();
     final Map<String, QueueDescriptor> queuesByName = new TreeMap<>();
 
     final Map<String, RateLimitRecord> rateLimitsByName = new TreeMap<>();
@@ -169,6 +170,7 @@ public final class CommittedState {
     AppliedCommit applyCommit(WriteOperation.Commit commit) {
         CommittedShard shard = shards.get(commit.shard());
         shard.commitCount++;
+        feeds.applyCommit(commit);
         var applied = new AppliedCommit(
                 shard,
                 leasesByShard.apply(shard.id),
@@ -193,7 +195,7 @@ public final class CommittedState {
                                     .getUnknownFields()
                                     .getField(ChangeRecord.SNAPSHOT_ID_FIELD_NUMBER)
                                     .getVarintList());
-                } else if (!UNDECODED_EXPIRING_TABLES.contains(key[0])) {
+                } else if (!UNDECODED_EXPIRING_TABLES.contains(key[0]) && !CommittedFeeds.isFeedRow(key)) {
                     checkInvariant(expiresAtMillis == Mutations.NEVER_EXPIRES, "a row of table %s expires", key[0]);
                     putRow(shard, key, value);
                 }

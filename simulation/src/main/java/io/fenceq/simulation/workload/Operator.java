@@ -69,6 +69,7 @@ final class Operator {
                 this::repeatChange,
                 this::searchTasks,
                 this::listKeyHistory,
+                this::updateFeed,
                 this::list);
         optional.stream()
                 .filter(operation -> scheduler.getRandom().nextBoolean())
@@ -144,6 +145,15 @@ final class Operator {
         if (task == null) return;
         var query = request.getGetTaskPayloadBuilder().setQueue(task.getQueue()).setTaskKey(task.getTaskKey());
         if (task.hasOrderingKey()) query.setOrderingKey(task.getOrderingKey());
+    }
+
+    private void updateFeed(Request.Builder request) {
+        String group = queueSet.drawTransientQueue().getOrderingGroup();
+        if (scheduler.drawChance(0.5)) request.getGetGroupBuilder().setGroup(group);
+        else
+            request.mergeFrom(
+                    FeedApplication.createUpdate(group, scheduler.drawElement(List.of(0L, 1_000L, 5_000L, 3_600_000L)))
+                            .build());
     }
 
     private void listKeyHistory(Request.Builder request) {

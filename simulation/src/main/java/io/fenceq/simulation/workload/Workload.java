@@ -30,6 +30,7 @@ public final class Workload {
     private final List<ProducerApplication> producers = new ArrayList<>();
     private final List<WorkerApplication> workers = new ArrayList<>();
     private final List<PollingApplication> pollers = new ArrayList<>();
+    private final List<FeedApplication> feedReaders = new ArrayList<>();
     private int clientCount;
     private boolean isStopped;
 
@@ -46,6 +47,7 @@ public final class Workload {
     public void start(int taskCount, long durationNanos) {
         for (CreateQueueRequest queue : queueSet.queues)
             callUntilSuccess(Request.newBuilder().setCreateQueue(queue));
+        startFeeds();
         workers.add(createWorker(List.of("*")));
         for (int count = scheduler.getRandom().nextInt(4); count > 0; count--)
             workers.add(createWorker(queueSet.drawSelectors()));
@@ -70,17 +72,21 @@ public final class Workload {
     public void stop() {
         isStopped = true;
         workers.forEach(WorkerApplication::stopFaults);
+        feedReaders.forEach(FeedApplication::stop);
         repairPeriodically();
     }
 
     public boolean isDrained() {
-        return cluster.getState().isDrained() && producers.stream().allMatch(ProducerApplication::isFinished);
+        return cluster.getState().isDrained()
+                && feedReaders.stream().allMatch(FeedApplication::isFinished)
+                && producers.stream().allMatch(ProducerApplication::isFinished);
     }
 
     public List<Node> getClientNodes() {
         return Stream.of(
                         producers.stream().map(ProducerApplication::getNode),
                         workers.stream().map(WorkerApplication::getNode),
+                        feedReaders.stream().map(FeedApplication::getNode),
                         pollers.stream().map(PollingApplication::getNode))
                 .flatMap(nodes -> nodes)
                 .toList();
@@ -117,6 +123,18 @@ public final class Workload {
                         .map(worker -> worker.getNode().getName())
                         .toList());
         workers.forEach(worker -> worker.setHoldingTasks(false));
+    }
+
+    private void startFeeds() {
+        for (String group : queueSet.queues.stream()
+                .map(CreateQueueRequest::getOrderingGroup)
+                .distinct()
+                .toList()) {
+            if (scheduler.getRandom().nextBoolean()) continue;
+            callUntilSuccess(FeedApplication.createUpdate(
+                    group, scheduler.drawElement(List.of(1_000L, 3_600_000L, 3_600_000L))));
+            feedReaders.add(new FeedApplication(cluster, "reader-" + clientCount++, group));
+        }
     }
 
     private WorkerApplication createWorker(List<String> selectors) {

@@ -34,6 +34,8 @@ public enum ViolationType {
     EXCEEDED_RATE_LIMIT("dispatch"),
     /** A task waited although its fairness key or its priority gave it the turn. */
     MISSED_TURN("dispatch"),
+    /** A change feed skipped, repeated or reordered an event, or lacks a task. */
+    WRONG_FEED("feed"),
     /** A valid request got an error that is neither retryable nor explained by the history. */
     UNEXPECTED_ERROR("G5");
 

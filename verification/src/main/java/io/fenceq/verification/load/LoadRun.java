@@ -76,6 +76,7 @@ public final class LoadRun implements AutoCloseable {
     private final List<FenceqClient> directClients;
     private final BrokerMetrics brokerMetrics;
     private final QueueAdmin queues;
+    private final FeedReaders feeds;
     private final @Nullable UnaryClients unaryClients;
     private final ProducerPool producers;
     private final Operator operator;
@@ -107,6 +108,7 @@ public final class LoadRun implements AutoCloseable {
         serverCpu = CpuMeter.createForProcesses(options.serverPids());
         brokerMetrics = new BrokerMetrics(options.addresses(), options.security());
         queues = new QueueAdmin(context, clients.subList(0, Math.min(clients.size(), MAX_ADMIN_CLIENTS)), CALL_TIMEOUT);
+        feeds = new FeedReaders(context, clients);
         unaryClients =
                 workload.api() == Workload.Api.SDK ? null : new UnaryClients(workload.api(), options.addresses());
         producers = new ProducerPool(
@@ -173,6 +175,7 @@ public final class LoadRun implements AutoCloseable {
         }
         queues.createQueues();
         printProgress("%,d queues created after %.1f s", workload.queues().count(), getSecondsSince(startNanos));
+        feeds.startFeeds(CALL_TIMEOUT.multipliedBy(2));
         workers.startWorkers();
         printProgress("%,d workers connected after %.1f s", workload.workers().count(), getSecondsSince(startNanos));
         if (options.startEpochMillis() == 0) return;
@@ -288,6 +291,7 @@ public final class LoadRun implements AutoCloseable {
             undrainedQueues = queues.findUndrainedQueues(undrainedQueues);
         }
         long backlogCount = checker.finishHistory();
+        if (backlogCount == 0) feeds.finishFeeds(System.nanoTime() + SECONDS.toNanos(workload.drainTimeoutSeconds()));
         // The first call may return a scrape that began before the drain ended.
         brokerMetrics.startScrape().join();
         brokerMetrics.startScrape().join();
@@ -331,6 +335,7 @@ public final class LoadRun implements AutoCloseable {
         producers.close();
         workers.close();
         operator.close();
+        feeds.close();
         Stream.concat(clients.stream(), directClients.stream()).distinct().forEach(FenceqClient::close);
         resources.close();
         if (unaryClients != null) unaryClients.close();

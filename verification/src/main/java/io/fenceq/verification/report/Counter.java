@@ -22,6 +22,8 @@ public enum Counter {
     WATERMARK_SAMPLE,
     /** Hand-outs to the workers that abandon tasks or answer late. */
     UNRELIABLE_HAND_OUT,
+    /** Events that readers of change feeds received. */
+    FEED_EVENT,
     /** Retries, cancellations and redrives by the operator. */
     REPAIR,
     PAUSE,

@@ -25,6 +25,7 @@ public record Workload(
         boolean hasOperator,
         boolean usesSqs,
         Api api,
+        Feeds feeds,
         Queues queues,
         Keys keys,
         Workers workers,
@@ -35,6 +36,7 @@ public record Workload(
     public Workload {
         api = Objects.requireNonNullElse(api, Api.SDK); // Reports of release 0.1.0 lack the field.
         scheduling = Objects.requireNonNullElse(scheduling, new Scheduling(0)); // So do those before 0.5.0.
+        feeds = Objects.requireNonNullElse(feeds, new Feeds(0, 0, 0));
         checkArgument(version == VERSION, "version is %s, but this build reads only version %s", version, VERSION);
         checkArgument(
                 name.matches("[A-Za-z0-9_-]{1,64}"), "name must be 1 to 64 of A-Z a-z 0-9 _ -, but is '%s'", name);
@@ -104,6 +106,19 @@ public record Workload(
             checkRange("queues.partitionCount", partitionCount, 1, Math.min(8192, 10_000_000 / count));
             checkRange("queues.leaseMillis", (double) leaseMillis, 100, 12 * 3600 * 1000);
             checkRange("queues.taskKeyRetentionMillis", (double) taskKeyRetentionMillis, 0, MAX_SECONDS * 1000.0);
+        }
+    }
+
+    /** The busiest {@code groupCount} ordering groups have a change feed, and the busiest {@code readerCount} of them a reader. */
+    public record Feeds(int groupCount, int readerCount, long retentionMillis) {
+        public Feeds {
+            checkRange("feeds.groupCount", groupCount, 0, 1_000_000);
+            checkRange("feeds.readerCount", readerCount, 0, Math.min(groupCount, 5_000));
+            checkRange(
+                    "feeds.retentionMillis",
+                    (double) retentionMillis,
+                    groupCount == 0 ? 0 : 1000,
+                    MAX_SECONDS * 1000.0);
         }
     }
 
@@ -224,6 +239,7 @@ public record Workload(
                 hasOperator,
                 usesSqs,
                 api,
+                feeds,
                 newQueues,
                 newKeys,
                 newWorkers,

@@ -48,8 +48,14 @@ public final class OutputThrottle {
     /** Returns {@code response}, or a retryable error if it does not fit and the caller can obtain it by a retry. */
     public Response limitResponse(Response response) {
         return switch (response.getResultCase()) {
-            case GET_TASK, LIST_TASKS, GET_ORDERING_KEY, GET_QUEUE, LIST_QUEUES, SEARCH_TASKS, GET_CLUSTER ->
-                replaceIfTooLarge(response, ErrorCode.OVERLOADED);
+            case GET_TASK,
+                    LIST_TASKS,
+                    LIST_EVENTS,
+                    GET_ORDERING_KEY,
+                    GET_QUEUE,
+                    LIST_QUEUES,
+                    SEARCH_TASKS,
+                    GET_CLUSTER -> replaceIfTooLarge(response, ErrorCode.OVERLOADED);
             case EXTEND_LEASE, CREATE_QUEUE -> replaceIfTooLarge(response, ErrorCode.OUTCOME_UNKNOWN);
             default -> response;
         };

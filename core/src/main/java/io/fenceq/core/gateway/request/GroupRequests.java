@@ -1,8 +1,11 @@
 package io.fenceq.core.gateway.request;
 
+import io.fenceq.core.gateway.directory.FanOutLimiter;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.Router;
 import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.protocol.v1.Group;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
@@ -12,8 +15,11 @@ import java.util.function.Consumer;
 public final class GroupRequests {
     private final Router router;
 
-    public GroupRequests(Router router) {
+    private final FanOutLimiter fanOutLimiter;
+
+    public GroupRequests(Router router, FanOutLimiter fanOutLimiter) {
         this.router = router;
+        this.fanOutLimiter = fanOutLimiter;
     }
 
     public void getGroup(Call call, Request request) {
@@ -25,16 +31,35 @@ public final class GroupRequests {
     }
 
     private void callCatalog(Call call, Request request, Consumer<GroupRecord> onGroup) {
-        router.send(
+        router.send(call, QueueRequests.createCatalogRequest(call, request), response -> {
+            call.isInDoubt |= request.hasUpdateGroup();
+            syncFeed(call, response.getGroup(), onGroup);
+        });
+    }
+
+    /** Only settings that are in effect are reported, so any request finishes a change that its own gateway left unfinished. */
+    private void syncFeed(Call call, GroupRecord group, Consumer<GroupRecord> onGroup) {
+        if (!group.hasFeed()) {
+            onGroup.accept(group);
+            return;
+        }
+        fanOutLimiter.<ShardResponse>runSubrequests(
                 call,
-                QueueRequests.createCatalogRequest(call, request),
-                response -> onGroup.accept(response.getGroup()));
+                group.getPartitionCount(),
+                (partition, onResponse) -> router.send(
+                        call,
+                        ShardRequest.newBuilder()
+                                .setShard((group.getFirstShard() + partition) % router.context.layout.getShardCount())
+                                .setSyncFeed(group),
+                        onResponse),
+                responses -> onGroup.accept(group));
     }
 
     private static Group.Builder describeGroup(GroupRecord group) {
         return Group.newBuilder()
                 .setGroup(group.getName())
                 .setPartitionCount(group.getPartitionCount())
-                .setQueueCount(group.getQueueCount());
+                .setQueueCount(group.getQueueCount())
+                .setEventRetentionMillis(group.getFeed().getRetentionMillis());
     }
 }

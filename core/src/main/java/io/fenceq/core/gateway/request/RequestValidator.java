@@ -21,6 +21,7 @@ import static io.fenceq.core.gateway.request.FieldChecks.checkSize;
 import static io.fenceq.core.gateway.request.FieldChecks.checkTaskKeys;
 import static io.fenceq.protocol.Enqueues.MAX_BATCH_BYTES;
 import static io.fenceq.protocol.Enqueues.MAX_BATCH_TASKS;
+import static io.fenceq.protocol.Waits.MAX_WAIT_MILLIS;
 
 import com.google.common.base.Utf8;
 import io.fenceq.core.common.Context;
@@ -40,6 +41,7 @@ import io.fenceq.protocol.v1.EnqueueTaskRequest;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.LeaseTasksRequest;
 import io.fenceq.protocol.v1.ListBacklogsRequest;
+import io.fenceq.protocol.v1.ListEventsRequest;
 import io.fenceq.protocol.v1.ListKeyHistoryRequest;
 import io.fenceq.protocol.v1.NextStep;
 import io.fenceq.protocol.v1.Problem;
@@ -66,7 +68,10 @@ public final class RequestValidator {
     private static final long MAX_DUE_MILLIS =
             Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
 
-    private static final long MAX_WAIT_MILLIS = 60_000;
+    private static final long MIN_EVENT_RETENTION_MILLIS = 1_000;
+    private static final int MAX_EVENTS_PER_PAGE = 10_000;
+    private static final int MAX_CURSOR_BYTES = 1 << 20;
+
     /** Longer than a gateway retries an enqueue, so that its retries cannot create a second task. */
     private static final long MIN_RETENTION_MILLIS = 10_000;
 
@@ -188,6 +193,7 @@ public final class RequestValidator {
                 checkPageSize(listing.hasPageSize(), listing.getPageSize());
             }
             case GET_GROUP -> checkName("group", request.getGetGroup().getGroup());
+            case LIST_EVENTS -> checkEventListing(request.getListEvents());
             case UPDATE_GROUP -> checkGroupUpdate(request.getUpdateGroup());
             case SET_RATE_LIMIT -> {
                 checkName("rateLimit", request.getSetRateLimit().getRateLimit());
@@ -343,6 +349,20 @@ public final class RequestValidator {
 
     private static void checkGroupUpdate(UpdateGroupRequest update) {
         checkName("group", update.getGroup());
+        if (update.getEventRetentionMillis() != 0)
+            checkRange(
+                    "eventRetentionMillis",
+                    update.getEventRetentionMillis(),
+                    MIN_EVENT_RETENTION_MILLIS,
+                    MAX_DELAY_MILLIS);
+    }
+
+    private static void checkEventListing(ListEventsRequest listing) {
+        checkName("group", listing.getGroup());
+        checkLength("cursor", listing.getCursor(), MAX_CURSOR_BYTES);
+        checkRange("waitMillis", listing.getWaitMillis(), 0, MAX_WAIT_MILLIS);
+        if (listing.hasPageSize())
+            checkRange("pageSize", Integer.toUnsignedLong(listing.getPageSize()), 1, MAX_EVENTS_PER_PAGE);
     }
 
     private static void checkBacklogListing(ListBacklogsRequest listing) {

@@ -100,11 +100,12 @@ public final class OwnerLink implements LinkListener<OwnerFrame> {
         return writer.appendUrgent(FrameWriter.SMALL_MESSAGE_BYTES);
     }
 
-    /** Only an owner's first frame lets the gateway set a deadline, without which these requests could apply twice. */
+    /** Only an owner's first frame lets the gateway set a deadline, without which these requests could apply twice or wait forever. */
     boolean canSend(ShardRequest request) {
         return hasReceivedFrame
                 || (Enqueues.countTasks(request.getRequest()) == 0
-                        && !request.getRequest().hasRepairTask());
+                        && !request.getRequest().hasRepairTask()
+                        && !request.getReadFeed().getWaits());
     }
 
     void sendSubrequest(Router.Subrequest subrequest) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.proto.ChangeRecord;
+import io.fenceq.core.proto.FeedSettings;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.shard.RequestOperation;
@@ -12,6 +13,7 @@ import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.row.ChangeRow;
 import io.fenceq.protocol.v1.ErrorCode;
 import io.fenceq.protocol.v1.Request;
+import io.fenceq.protocol.v1.UpdateGroupRequest;
 
 /** Reads or changes the catalog's row of an ordering group. The answer is the resulting row. */
 public final class GroupOperation extends RequestOperation {
@@ -30,6 +32,7 @@ public final class GroupOperation extends RequestOperation {
         if (isWaiting()) return;
         if (change != null && change.getOutcome() == null) {
             GroupRecord previous = row.getValue();
+            if (previous != null) row.setValue(updateFeed(previous, clientRequest.getUpdateGroup()));
             recordChange(change, ChangeRecord.newBuilder().setQueueId(previous == null ? 0 : previous.getGroupId()));
         }
         GroupRecord group = row.getValue();
@@ -40,5 +43,21 @@ public final class GroupOperation extends RequestOperation {
         } else {
             replyAfterCommit(ShardResponse.newBuilder().setGroup(group));
         }
+    }
+
+    private GroupRecord updateFeed(GroupRecord group, UpdateGroupRequest update) {
+        long retentionMillis = update.getEventRetentionMillis();
+        if (!update.hasEventRetentionMillis()
+                || retentionMillis == group.getFeed().getRetentionMillis()) return group;
+        // Unlike a counter in the row, a task ID also exceeds the versions that a restore has lost.
+        long version = shard.tenure.allocateTaskId();
+        long feedId =
+                group.getFeed().getFeedId() == 0 ? version : group.getFeed().getFeedId();
+        return group.toBuilder()
+                .setFeed(FeedSettings.newBuilder()
+                        .setVersion(version)
+                        .setFeedId(retentionMillis == 0 ? 0 : feedId)
+                        .setRetentionMillis(retentionMillis))
+                .build();
     }
 }

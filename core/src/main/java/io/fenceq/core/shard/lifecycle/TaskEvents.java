@@ -1,18 +1,42 @@
 package io.fenceq.core.shard.lifecycle;
 
+import com.google.protobuf.ByteString;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.shard.feed.Feeds;
+import io.fenceq.core.shard.partition.Partitions;
+import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.TaskEvent;
 
-/** Appends to the bounded list of events in a task's record. */
+/** Appends to the bounded list of events in a task's record, and to the change feed of its group. */
 final class TaskEvents {
 
     private static final int MAX_DETAIL_CODE_POINTS = 512;
 
     private final Context context;
 
-    TaskEvents(Context context) {
+    private final Partitions partitions;
+    private final Feeds feeds;
+
+    TaskEvents(Context context, Partitions partitions, Feeds feeds) {
         this.context = context;
+        this.partitions = partitions;
+        this.feeds = feeds;
+    }
+
+    void addLease(TaskRow task, QueuePartition partition, ByteString workerId) {
+        task.record.history.addLease(context.getWallMillis(), task.record.attempt, workerId);
+        feeds.recordTaskEvent(task, partition, TaskEvent.Type.LEASED, workerId, "");
+    }
+
+    void addCompletion(TaskRow task, QueuePartition partition) {
+        task.record.history.addCompletion(context.getWallMillis(), task.record.attempt);
+        publishEvent(task, partition, TaskEvent.Type.COMPLETED);
+    }
+
+    /** Adds an event only to the change feed. */
+    void publishEvent(TaskRow task, QueuePartition partition, TaskEvent.Type type) {
+        feeds.recordTaskEvent(task, partition, type, ByteString.EMPTY, "");
     }
 
     void addEvent(TaskRow task, TaskEvent.Type type, String detail) {
@@ -23,6 +47,8 @@ final class TaskEvents {
         task.record.history.addEvent(event.setTime(context.getWallMillis())
                 .setAttempt(task.record.attempt)
                 .build());
+        feeds.recordTaskEvent(
+                task, partitions.getPartition(task), event.getType(), event.getActorBytes(), event.getDetail());
     }
 
     static TaskEvent.Builder createEvent(TaskEvent.Type type, String detail) {

@@ -18,6 +18,7 @@ import io.fenceq.core.proto.TaskBody;
 import io.fenceq.core.proto.TaskRecord.Outcome;
 import io.fenceq.core.shard.deadline.DeadlineHandler;
 import io.fenceq.core.shard.deadline.TaskDeadlines;
+import io.fenceq.core.shard.feed.Feeds;
 import io.fenceq.core.shard.operation.Operation;
 import io.fenceq.core.shard.operation.OperationScheduler;
 import io.fenceq.core.shard.partition.LeaseBudget;
@@ -68,6 +69,7 @@ public final class TaskLifecycle implements DeadlineHandler {
             Partitions partitions,
             OperationScheduler operations,
             DataLossRow dataLoss,
+            Feeds feeds,
             ForeignShardReader foreignReader,
             RowKeys rowKeys,
             LeaseBudget leaseBudget) {
@@ -76,7 +78,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         this.dataLoss = dataLoss;
         this.rowKeys = rowKeys;
         history = new KeyHistoryWriter(storage);
-        events = new TaskEvents(storage.context);
+        events = new TaskEvents(storage.context, partitions, feeds);
         deadlines = new TaskDeadlines(storage, operations, this, leaseBudget);
         replay = new ReplayMonitor(storage.context, foreignReader, deadlines::checkDeferredTasks);
     }
@@ -112,6 +114,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         } else {
             appendTask(task, toDeadline(options.getDelayMillis()));
         }
+        events.publishEvent(task, partition, TaskEvent.Type.ENQUEUED);
         storage.context.metrics.increment(Counter.ENQUEUED_TASKS);
     }
 
@@ -127,13 +130,14 @@ public final class TaskLifecycle implements DeadlineHandler {
         task.record.outcome = Outcome.OPEN;
         task.record.leaseSecret = storage.context.random.nextLong();
         task.record.sessionId = pull.getSessionId();
-        QueueDescriptor queue = partitions.getPartition(task).getDescriptor();
+        QueuePartition partition = partitions.getPartition(task);
+        QueueDescriptor queue = partition.getDescriptor();
         boolean mayHaveRedrivePolicy =
                 queue.hasHasRedrivePolicy() ? queue.getHasRedrivePolicy() : !pull.hasRequiresConfirmation();
         task.record.isUnconfirmed = pull.getRequiresConfirmation() || mayHaveRedrivePolicy;
         if (task.record.isUnconfirmed) task.record.unconfirmedAttemptCount++;
         task.record.leaseMillis = leaseMillis;
-        task.record.history.addLease(storage.context.getWallMillis(), task.record.attempt, pull.getWorkerIdBytes());
+        events.addLease(task, partition, pull.getWorkerIdBytes());
         task.record.extensionIds = List.of();
         extendLease(task, leaseMillis);
         storage.context.metrics.increment(Counter.LEASED_TASKS);
@@ -191,8 +195,9 @@ public final class TaskLifecycle implements DeadlineHandler {
     public void completeAttempt(Operation operation, TaskRow task) {
         if (!requireKeyRelease(operation, task)) return;
         task.record.outcome = Outcome.COMPLETED;
-        partitions.getPartition(task).lastAttemptNanos = storage.context.getNanos() - task.attemptStartNanos;
-        task.record.history.addCompletion(storage.context.getWallMillis(), task.record.attempt);
+        QueuePartition partition = partitions.getPartition(task);
+        partition.lastAttemptNanos = storage.context.getNanos() - task.attemptStartNanos;
+        events.addCompletion(task, partition);
         finishTask(task, TaskState.COMPLETED);
         storage.tenure.recordCompletion();
         storage.context.metrics.increment(Counter.COMPLETED_TASKS);
@@ -209,8 +214,8 @@ public final class TaskLifecycle implements DeadlineHandler {
                 .setQueue(step.getQueue())
                 .setContentDigest(rowKeys.digestContent("", step.getPayload()))
                 .build();
-        addContinuation(record, continuation);
         events.addEvent(task, TaskEvent.Type.CONTINUED, step.getQueue());
+        addContinuation(record, continuation);
         moveToPartition(task, target);
         record.outcome = Outcome.CLOSED;
         record.failureCount = 0;
@@ -296,7 +301,7 @@ public final class TaskLifecycle implements DeadlineHandler {
     @Override
     public void appendScheduledTask(TaskRow task) {
         // If the task must wait, monitoring counts its age from this time on.
-        appendTask(task, storage.tenure.getShardTimeMillis());
+        appendExistingTask(task, storage.tenure.getShardTimeMillis());
     }
 
     @Override
@@ -345,7 +350,7 @@ public final class TaskLifecycle implements DeadlineHandler {
                 task, TaskEvents.createEvent(TaskEvent.Type.REDRIVEN, reason).setActor(actor));
         dataLoss.skipLostAttempts(task.record);
         task.record.firstTaskId = task.record.getFirstTaskId();
-        appendTask(task, 0);
+        appendExistingTask(task, 0);
     }
 
     public void rescheduleTask(TaskRow task, long scheduleAt, String reason, String actor) {
@@ -358,7 +363,7 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (!requireKey(operation, task)) return;
         events.addEvent(
                 task, TaskEvents.createEvent(TaskEvent.Type.RUN_NOW, reason).setActor(actor));
-        appendTask(task, 0);
+        appendExistingTask(task, 0);
     }
 
     public void setKeyPaused(Operation operation, KeyRow key, boolean isPaused, boolean isTemporary) {
@@ -414,6 +419,11 @@ public final class TaskLifecycle implements DeadlineHandler {
         if (!isFinal || !getSettings(task).getDeadLetter()) return requireKey(operation, task);
         operation.requireBody(task);
         return requireKeyRelease(operation, task);
+    }
+
+    private void appendExistingTask(TaskRow task, long dueMillis) {
+        appendTask(task, dueMillis);
+        events.publishEvent(task, partitions.getPartition(task), TaskEvent.Type.APPENDED);
     }
 
     /** Gives the task the next ID, and puts it last in the order of its key, which the caller has required. */

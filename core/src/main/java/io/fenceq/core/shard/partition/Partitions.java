@@ -2,6 +2,7 @@ package io.fenceq.core.shard.partition;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceq.core.common.StepKey;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.PartitionTotals;
@@ -60,6 +61,17 @@ public final class Partitions {
     /** Returns the partition in which an unfinished or dead-lettered task was enqueued. */
     public QueuePartition getOriginPartition(TaskRow task) {
         return getPartition(task.record.getOriginQueueId());
+    }
+
+    /** Returns the task key of the current step of an unfinished or dead-lettered task. */
+    public String formatTaskKey(TaskRow task) {
+        if (task.record.originQueueId == 0) return task.record.getTaskKey();
+        return new StepKey(
+                        getPartition(task).getQueueName(),
+                        task.record.getStep(),
+                        getOriginPartition(task).getQueueName(),
+                        task.record.getTaskKey())
+                .format();
     }
 
     /** Returns the partition of a task that the running operation has required, or whose lease is in memory. */

@@ -18,6 +18,7 @@ import io.fenceq.protocol.v1.GetOrderingKeyRequest;
 import io.fenceq.protocol.v1.OrderingKey;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
+import io.fenceq.protocol.v1.TaskEvent;
 import io.fenceq.protocol.v1.UpdateOrderingKeyResponse;
 import io.fenceq.store.ReadResult;
 import java.util.List;
@@ -46,8 +47,16 @@ final class OrderingKeyOperation extends RequestOperation {
         } else {
             if (change == null || change.getOutcome() == null) {
                 var update = clientRequest.getUpdateOrderingKey();
+                boolean wasPaused = key.isPaused;
                 shard.lifecycle.setKeyPaused(this, key, update.getPaused(), update.getTemporary());
                 if (isWaiting()) return;
+                if (key.isPaused != wasPaused) {
+                    shard.feeds.recordOperatorEvent(
+                            partition,
+                            wasPaused ? TaskEvent.Type.KEY_RESUMED : TaskEvent.Type.KEY_PAUSED,
+                            orderingKey,
+                            request.getCaller().getName());
+                }
                 if (change != null)
                     recordChange(change, ChangeRecord.newBuilder().setQueueId(partition.getQueueId()));
             }

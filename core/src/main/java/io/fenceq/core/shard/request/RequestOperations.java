@@ -31,6 +31,7 @@ public final class RequestOperations {
         if (request.hasScanTasks()) return new ScanTasksOperation(shard, call);
         if (request.hasFinishLabelMigration()) return new LabelMigrationOperation(shard, call);
         if (request.hasEndedReplayId()) return new ReplayEndOperation(shard, call);
+        if (request.hasSyncFeed() || request.hasReadFeed()) return new FeedOperation(shard, call);
         if (request.hasRequestPermits()) return new PermitOperation(shard, call);
         return switch (request.getRequest().getOperationCase()) {
             case SEARCH_TASKS -> new SearchOperation(shard, call);

@@ -49,6 +49,7 @@ public final class SyncPartitionOperation extends RequestOperation {
         if (isCreation || storesLabels) partition.markChanged();
         partition.recordRedrivePolicy(queue);
         if (isUpdate) {
+            shard.feeds.recordQueueUpdate(partition, queue.getSettings());
             partition.setDescriptor(queue);
             shard.lifecycle.deadlines.checkDeferredTasks();
         }

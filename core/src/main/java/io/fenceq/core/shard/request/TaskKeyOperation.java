@@ -4,7 +4,6 @@ import io.fenceq.core.call.ShardCall;
 import io.fenceq.core.common.StepKey;
 import io.fenceq.core.shard.RequestOperation;
 import io.fenceq.core.shard.Shard;
-import io.fenceq.core.shard.TaskViews;
 import io.fenceq.core.shard.partition.QueuePartition;
 import io.fenceq.core.shard.row.TaskRow;
 import io.fenceq.protocol.v1.ErrorCode;
@@ -30,7 +29,7 @@ abstract class TaskKeyOperation extends RequestOperation {
         if (task.isRetired() || task.record.getStep() == (stepKey == null ? 1 : stepKey.step())) return true;
         failAfterCommit(
                 ErrorCode.TASK_STATE_CONFLICT,
-                "taskKey=" + taskKey + " has continued as taskKey=" + TaskViews.formatTaskKey(shard, task)
+                "taskKey=" + taskKey + " has continued as taskKey=" + shard.partitions.formatTaskKey(task)
                         + " in queue=" + shard.getPartition(task).getQueueName());
         return false;
     }

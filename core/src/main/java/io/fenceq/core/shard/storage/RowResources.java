@@ -6,6 +6,7 @@ import io.fenceq.core.shard.filter.FilterBudget;
 
 /** What the {@link ShardStorage}s of one owner share. */
 public final class RowResources {
+    final Waiters.Budget waiterBudget = new Waiters.Budget();
     public final RowEncoder rowEncoder = new RowEncoder();
     public final PagedIndex.Budget readyBudget;
     public final PagedIndex.Budget successorBudget;

@@ -15,6 +15,7 @@ public final class ShardStorage {
     public final ShardReader reader;
     public final RowCache rows;
     public final KeyFilters filters;
+    public final Waiters waiters;
 
     /** See {@link io.fenceq.store.DataLossMarker}. It is constant once the shard has opened. */
     public long historyId;
@@ -29,6 +30,7 @@ public final class ShardStorage {
         this.resources = resources;
         this.tenure = tenure;
         this.reader = reader;
+        waiters = new Waiters(context, tenure, resources.waiterBudget);
         rows = new RowCache(this, resources.cacheBudget);
         filters = new KeyFilters(context, tenure, reader, resources.filterBudget, new KeyFilters.ShardRows() {
             @Override

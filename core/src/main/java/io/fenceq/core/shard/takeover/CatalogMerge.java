@@ -1,9 +1,12 @@
 package io.fenceq.core.shard.takeover;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
+import io.fenceq.core.proto.FeedRecord;
+import io.fenceq.core.proto.FeedSettings;
 import io.fenceq.core.proto.GroupRecord;
 import io.fenceq.core.proto.QueueDescriptor;
 import io.fenceq.core.proto.QueueDescriptor.Status;
@@ -52,6 +55,7 @@ public final class CatalogMerge {
     private final Map<String, Long> storedQueueIdsByName = new TreeMap<>();
     private final Map<String, GroupRecord> storedGroupsByName = new TreeMap<>();
     private final Set<Long> endedReplayIds = new HashSet<>();
+    private final Map<Long, FeedSettings> latestFeedsByGroupId = new HashMap<>();
     private CatalogRecord storedCatalog = CatalogRecord.getDefaultInstance();
 
     /** Ignores a row that says nothing about queues. */
@@ -65,6 +69,13 @@ public final class CatalogMerge {
             case RowKeys.GROUP_NAME -> {
                 GroupRecord group = RowValues.parseValue(GroupRecord.parser(), value);
                 storedGroupsByName.put(group.getName(), group);
+                if (group.hasFeed()) addFeed(group.getGroupId(), group.getFeed());
+            }
+            case RowKeys.FORMAT -> {
+                if (FeedRows.isRecordKey(key))
+                    addFeed(
+                            FeedRows.getGroupId(key),
+                            RowValues.parseValue(FeedRecord.parser(), value).getSettings());
             }
             case RowKeys.QUEUE_NAME, RowKeys.TOMBSTONE -> addCopy(shard, key, value);
             case RowKeys.PARTITION -> {
@@ -89,6 +100,14 @@ public final class CatalogMerge {
                 .toList();
     }
 
+    /** Returns {@code group} with the latest settings of its change feed that any row has. */
+    GroupRecord addLatestFeed(GroupRecord group) {
+        FeedSettings feed = latestFeedsByGroupId.get(group.getGroupId());
+        return feed == null || feed.getVersion() < group.getFeed().getVersion()
+                ? group
+                : group.toBuilder().setFeed(feed).build();
+    }
+
     CatalogRecord getStoredCatalog() {
         return storedCatalog;
     }
@@ -110,6 +129,11 @@ public final class CatalogMerge {
     private boolean isDeletedFromCatalog(QueueCopy queue) {
         return queue.queueId() <= storedCatalog.getLastQueueId()
                 && queue.queueId() != storedQueueIdsByName.getOrDefault(queue.name(), 0L);
+    }
+
+    private void addFeed(long groupId, FeedSettings feed) {
+        latestFeedsByGroupId.merge(
+                groupId, feed, BinaryOperator.maxBy(Comparator.comparingLong(FeedSettings::getVersion)));
     }
 
     private void addCopy(int shard, byte[] key, byte[] value) {

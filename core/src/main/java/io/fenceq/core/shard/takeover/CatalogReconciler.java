@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.fenceq.core.common.LabelCopies;
 import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.lease.ForeignShardReader;
@@ -80,7 +81,8 @@ final class CatalogReconciler {
                         RowKeys.forTable(RowKeys.CATALOG),
                         RowKeys.forTable(RowKeys.TOMBSTONE + 1),
                         visitor,
-                        onScanned));
+                        () -> scanner.scanRange(
+                                FeedRows.createRecordKey(0), RowKeys.forPartitionTotals(), visitor, onScanned)));
     }
 
     private void adoptQueues(List<QueueCopy> queues) {
@@ -167,6 +169,7 @@ final class CatalogReconciler {
                     group.getName(),
                     group.toBuilder().setQueueCount(group.getQueueCount() + 1).build());
         }
+        groupsByName.replaceAll((name, group) -> merge.addLatestFeed(group));
         Map<String, GroupRecord> storedGroupsByName = merge.getStoredGroupsByName();
         Set<String> changedNames = Sets.filter(
                 Sets.union(groupsByName.keySet(), storedGroupsByName.keySet()),

@@ -3,6 +3,7 @@ package io.fenceq.core.shard.takeover;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.CatalogRecord;
@@ -77,6 +78,7 @@ public final class RestoredRows {
     public static byte @Nullable [] convertValue(byte[] key, byte[] value) {
         return switch (key[0]) {
             case RowKeys.FORMAT -> {
+                if (FeedRows.isRecordKey(key)) yield value;
                 // The first owner rebuilds the index of resident partitions.
                 if (key.length > 1) yield null;
                 FormatRecord format = RowValues.parseValue(FormatRecord.parser(), value);

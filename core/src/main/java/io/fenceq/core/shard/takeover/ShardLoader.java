@@ -3,6 +3,7 @@ package io.fenceq.core.shard.takeover;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.fenceq.core.common.Context;
+import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.format.RowValues;
 import io.fenceq.core.proto.FormatRecord;
@@ -141,6 +142,8 @@ public final class ShardLoader {
             // A marker sorts before the row of an earlier loss, and replaces it.
             if (!hasDataLossMarker) shard.dataLoss.decode(row.value());
             hasDataLossMarker |= Arrays.equals(row.key(), DataLossMarker.createKey());
+        } else if (FeedRows.isRecordKey(row.key())) {
+            shard.feeds.loadRecord(row);
         } else if (row.key()[0] == RowKeys.FORMAT && row.key().length > 1) {
             if (hasDataLossMarker) shard.partitions.resident.discardStoredIndex();
             else loadIndexRow(row);

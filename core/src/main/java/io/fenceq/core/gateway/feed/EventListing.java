@@ -1,0 +1,230 @@
+package io.fenceq.core.gateway.feed;
+
+import io.fenceq.core.access.Permissions;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Timers;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.gateway.feed.FeedCursor.Position;
+import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.proto.FeedPage;
+import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.proto.ReadFeed;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GroupEvent;
+import io.fenceq.protocol.v1.ListEventsRequest;
+import io.fenceq.protocol.v1.ListEventsResponse;
+import io.fenceq.protocol.v1.Problem;
+import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * One page of a change feed. If the cursor has reached its snapshot of the partitions' end offsets, the listing takes the next
+ * snapshot, and waits while that has no event. It then divides the page among the partitions that have events.
+ */
+final class EventListing {
+    private static final int DEFAULT_PAGE_SIZE = 1_000;
+
+    /** Each partition can exceed its share by one event. */
+    private static final int MAX_PAGE_BYTES = 2 << 20;
+
+    private final EventListings listings;
+    private final Context context;
+    private final Call call;
+    private final ListEventsRequest request;
+    private final long waitEndNanos;
+    private final Timers.Timer waitTimer;
+    private final List<ShardRequest> watches = new ArrayList<>();
+    private GroupRecord group = GroupRecord.getDefaultInstance();
+    private FeedCursor cursor = new FeedCursor(0);
+    private boolean hasOwnSnapshot;
+
+    /** The call of the subrequests since the start or the latest wait. */
+    private Call round;
+
+    EventListing(EventListings listings, Call call, ListEventsRequest request) {
+        this.listings = listings;
+        this.call = call;
+        this.request = request;
+        context = listings.router.context;
+        waitEndNanos = call.deadlineNanos - Call.TIMEOUT_NANOS;
+        waitTimer = context.timers.create(() -> reply(ListEventsResponse.newBuilder()));
+        round = createRound();
+    }
+
+    void start() {
+        if (!request.getCursor().isEmpty()) {
+            FeedCursor parsed = FeedCursor.parse(request.getGroup(), request.getCursor());
+            if (parsed == null) {
+                call.fail(ErrorCode.INVALID_ARGUMENT, "cursor is malformed, or is not of group=" + request.getGroup());
+                return;
+            }
+            cursor = parsed;
+        }
+        call.addAnswerListener(this::endWait);
+        lookUpGroup();
+    }
+
+    void onWatchEnded(Response response) {
+        if (watches.isEmpty()) return;
+        endWait();
+        round = createRound();
+        if (response.hasProblem()) round.reply(response);
+        else if (call.caller.isDisconnected()) reply(ListEventsResponse.newBuilder());
+        else lookUpGroup();
+    }
+
+    /** A read changes nothing, so its outcome is never in doubt. */
+    private Call createRound() {
+        return new Call(context, call.principal, failure -> {
+            Problem problem = failure.getProblem();
+            call.fail(
+                    problem.getCode() == ErrorCode.OUTCOME_UNKNOWN ? ErrorCode.UNAVAILABLE : problem.getCode(),
+                    problem.getDetail());
+        });
+    }
+
+    private void lookUpGroup() {
+        var lookUp = ShardRequest.newBuilder().setShard(Context.CATALOG_SHARD);
+        lookUp.getRequestBuilder().getGetGroupBuilder().setGroup(request.getGroup());
+        listings.router.send(round, lookUp, response -> {
+            group = response.getGroup();
+            long feedId = group.getFeed().getFeedId();
+            if (cursor.positions.isEmpty()) cursor = new FeedCursor(feedId);
+            if (feedId == 0)
+                call.fail(ErrorCode.FEED_DISABLED, "group=" + group.getName() + " has eventRetentionMillis=0");
+            else if (cursor.feedId != feedId)
+                call.fail(ErrorCode.CURSOR_EXPIRED, "cursor is of an earlier feed of group=" + group.getName());
+            else if (cursor.positions.size() > group.getPartitionCount())
+                call.fail(ErrorCode.HISTORY_CHANGED, "cursor has more partitions than group=" + group.getName());
+            else if (cursor.hasRemainingEvents()) readPage();
+            else takeSnapshot();
+        });
+    }
+
+    private void takeSnapshot() {
+        listings.fanOutLimiter.<Position>runSubrequests(
+                round,
+                group.getPartitionCount(),
+                (partition, onPosition) -> {
+                    ShardRequest.Builder read = createRead(partition);
+                    // A reader that waits is woken by the partition's real owner.
+                    read.getReadFeedBuilder().setIsLinearizable(request.getWaitMillis() == 0);
+                    listings.router.send(
+                            round,
+                            read,
+                            response -> onPosition.accept(new Position(
+                                    response.getHistoryId(),
+                                    response.getFeedPage().getOffset(),
+                                    response.getFeedPage().getEndOffset())));
+                },
+                positions -> {
+                    hasOwnSnapshot = true;
+                    cursor.positions.clear();
+                    cursor.positions.addAll(positions);
+                    if (cursor.hasRemainingEvents()) readPage();
+                    else if (context.getNanos() >= waitEndNanos) reply(ListEventsResponse.newBuilder());
+                    else if (!call.isAnswered()) beginWait();
+                });
+    }
+
+    private void beginWait() {
+        waitTimer.scheduleBy(waitEndNanos);
+        for (int partition = 0; partition < cursor.positions.size(); partition++) {
+            ShardRequest.Builder watch = createRead(partition);
+            watch.getReadFeedBuilder().setWaits(true);
+            watches.add(watch.build());
+        }
+        // A watch can fail at once, which ends the wait.
+        for (int index = 0; index < watches.size(); index++) listings.addWatch(watches.get(index), this);
+    }
+
+    private void endWait() {
+        waitTimer.cancel();
+        for (ShardRequest watch : watches) listings.removeWatch(watch, this);
+        watches.clear();
+    }
+
+    private void readPage() {
+        int[] eventCounts = dividePage();
+        int[] partitions = IntStream.range(0, eventCounts.length)
+                .filter(partition -> eventCounts[partition] > 0)
+                .toArray();
+        int totalCount = IntStream.of(eventCounts).sum();
+        listings.fanOutLimiter.<FeedPage>runSubrequests(
+                round,
+                partitions.length,
+                (index, onPage) -> {
+                    int eventCount = eventCounts[partitions[index]];
+                    ShardRequest.Builder read = createRead(partitions[index]);
+                    read.getReadFeedBuilder().setMaxEvents(eventCount).setMaxBytes((int)
+                            ((long) MAX_PAGE_BYTES * eventCount / totalCount));
+                    listings.router.send(round, read, response -> onPage.accept(response.getFeedPage()));
+                },
+                pages -> {
+                    var result = ListEventsResponse.newBuilder();
+                    for (int index = 0; index < partitions.length; index++)
+                        addEvents(result, partitions[index], pages.get(index));
+                    reply(result);
+                });
+    }
+
+    /** Returns each partition's share, in proportion to its remaining events, so that all advance at the same pace. */
+    private int[] dividePage() {
+        long[] remainingCounts = cursor.positions.stream()
+                .mapToLong(Position::countRemainingEvents)
+                .toArray();
+        double totalCount = LongStream.of(remainingCounts).asDoubleStream().sum();
+        int pageSize = request.hasPageSize() ? request.getPageSize() : DEFAULT_PAGE_SIZE;
+        int[] eventCounts = new int[remainingCounts.length];
+        int freeCount = pageSize;
+        // Rounding up can fill the page early, so no partition is always last.
+        int firstPartition = context.random.nextInt(eventCounts.length);
+        for (int index = 0; index < eventCounts.length; index++) {
+            int partition = (firstPartition + index) % eventCounts.length;
+            long share = (long) Math.ceil(remainingCounts[partition] / totalCount * pageSize);
+            eventCounts[partition] = (int) Math.min(freeCount, Math.min(share, remainingCounts[partition]));
+            freeCount -= eventCounts[partition];
+        }
+        return eventCounts;
+    }
+
+    private void addEvents(ListEventsResponse.Builder result, int partition, FeedPage page) {
+        List<GroupEvent> events = RowValues.parseValue(
+                        ListEventsResponse.parser(), page.getEvents().toByteArray())
+                .getEventsList();
+        cursor.positions.set(partition, cursor.positions.get(partition).advance(events.size()));
+        result.addAllEvents(
+                Permissions.isRestricted(call.principal)
+                        ? events.stream()
+                                .filter(event -> call.principal.canReach(event.getQueue()))
+                                .toList()
+                        : events);
+    }
+
+    /** Returns a read of the offsets. A partition that is newer than the cursor is read from its beginning. */
+    private ShardRequest.Builder createRead(int partition) {
+        var read = ReadFeed.newBuilder()
+                .setGroupId(group.getGroupId())
+                .setSettings(group.getFeed())
+                .setPartition(partition);
+        if (partition < cursor.positions.size()) {
+            Position position = cursor.positions.get(partition);
+            read.setOffset(position.offset()).setHistoryId(position.historyId());
+        } else if (!cursor.positions.isEmpty()) {
+            read.setOffset(0);
+        }
+        return ShardRequest.newBuilder()
+                .setShard((group.getFirstShard() + partition) % context.layout.getShardCount())
+                .setReadFeed(read);
+    }
+
+    private void reply(ListEventsResponse.Builder result) {
+        call.reply(Response.newBuilder()
+                .setListEvents(result.setCursor(cursor.format(request.getGroup()))
+                        .setHasMore(!hasOwnSnapshot || cursor.hasRemainingEvents())));
+    }
+}

@@ -1,0 +1,56 @@
+package io.fenceq.core.gateway.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Context;
+import io.fenceq.core.gateway.directory.FanOutLimiter;
+import io.fenceq.core.gateway.routing.Call;
+import io.fenceq.core.gateway.routing.Router;
+import io.fenceq.core.proto.ShardRequest;
+import io.fenceq.protocol.v1.ListEventsRequest;
+import io.fenceq.protocol.v1.Response;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Starts the reads of change feeds. Readers that wait at the same offset of a partition share one subrequest. */
+public final class EventListings {
+    private static final long WATCH_NANOS = 30 * Context.SECOND;
+
+    final Router router;
+    final FanOutLimiter fanOutLimiter;
+    private final Map<ShardRequest, Set<EventListing>> listingsByWatch = new HashMap<>();
+
+    public EventListings(Router router, FanOutLimiter fanOutLimiter) {
+        this.router = router;
+        this.fanOutLimiter = fanOutLimiter;
+    }
+
+    /** The deadline of {@code call} is the time of a call after the end of the request's wait. */
+    public void listEvents(Call call, ListEventsRequest request) {
+        new EventListing(this, call, request).start();
+    }
+
+    /** Calls {@link EventListing#onWatchEnded} when {@code watch} is answered, unless it is removed first. */
+    void addWatch(ShardRequest watch, EventListing listing) {
+        Set<EventListing> listings = listingsByWatch.get(watch);
+        if (listings != null) {
+            listings.add(listing);
+            return;
+        }
+        listingsByWatch.put(watch, new LinkedHashSet<>(List.of(listing)));
+        long deadlineNanos = router.context.getNanos() + WATCH_NANOS + Call.TIMEOUT_NANOS;
+        var call = new Call(Principal.ANONYMOUS, deadlineNanos, 0, response -> {
+            for (EventListing waiting : requireNonNull(listingsByWatch.remove(watch))) waiting.onWatchEnded(response);
+        });
+        router.send(call, watch.toBuilder(), response -> call.reply(Response.getDefaultInstance()));
+    }
+
+    void removeWatch(ShardRequest watch, EventListing listing) {
+        Set<EventListing> listings = listingsByWatch.get(watch);
+        if (listings != null) listings.remove(listing);
+    }
+}

@@ -1,0 +1,202 @@
+package io.fenceq.core.shard.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.fenceq.core.format.FeedRows;
+import io.fenceq.core.format.MutableTaskRecord;
+import io.fenceq.core.format.RowEncoder;
+import io.fenceq.core.format.RowValues;
+import io.fenceq.core.lease.Tenure;
+import io.fenceq.core.proto.FeedRecord;
+import io.fenceq.core.proto.FeedSettings;
+import io.fenceq.core.proto.GroupRecord;
+import io.fenceq.core.shard.partition.Partitions;
+import io.fenceq.core.shard.partition.QueuePartition;
+import io.fenceq.core.shard.row.TaskRow;
+import io.fenceq.core.shard.storage.ShardStorage;
+import io.fenceq.protocol.v1.GroupEvent;
+import io.fenceq.protocol.v1.QueueSettings;
+import io.fenceq.protocol.v1.TaskEvent;
+import io.fenceq.protocol.wire.FieldWriter;
+import io.fenceq.store.Mutations;
+import io.fenceq.store.ReadResult;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The change feeds of one shard. A commit writes one row with the events of each group, and that group's {@code FeedRecord}. It
+ * reads nothing, and no reader affects it. See journal/change-feed.md.
+ */
+public final class Feeds {
+    /** A larger commit has several rows, so that a small page needs no large read. */
+    private static final int MAX_ROW_BYTES = 32 << 10;
+
+    private static final int ROW_OVERHEAD_BYTES = 96;
+
+    private final ShardStorage storage;
+    private final Partitions partitions;
+    private final Long2ObjectMap<Feed> feedsByGroupId = new Long2ObjectOpenHashMap<>();
+    private final List<Feed> changedFeeds = new ArrayList<>();
+    private final List<EventRow> openRows = new ArrayList<>();
+
+    public Feeds(ShardStorage storage, Partitions partitions) {
+        this.storage = storage;
+        this.partitions = partitions;
+    }
+
+    public void loadRecord(ReadResult.Row row) {
+        long groupId = FeedRows.getGroupId(row.key());
+        feedsByGroupId.put(groupId, new Feed(groupId, RowValues.parseValue(FeedRecord.parser(), row.value())));
+    }
+
+    /** Returns the group's feed, which has {@code settings} unless it knows later ones. */
+    @CanIgnoreReturnValue
+    public Feed applySettings(long groupId, FeedSettings settings) {
+        Feed feed = feedsByGroupId.get(groupId);
+        if (feed == null) {
+            feed = new Feed(groupId, FeedRecord.getDefaultInstance());
+            feedsByGroupId.put(groupId, feed);
+        }
+        if (settings.getVersion() <= feed.settings.getVersion()) return feed;
+        feed.setSettings(settings);
+        markChanged(feed);
+        storage.waiters.wakeAfterCommit(feed);
+        return feed;
+    }
+
+    /** Records an event of the current step of an unfinished or dead-lettered task. */
+    public void recordTaskEvent(
+            TaskRow task, QueuePartition partition, TaskEvent.Type type, ByteString actor, String detail) {
+        EventRow row = findRow(partition);
+        if (row == null) return;
+        MutableTaskRecord record = task.record;
+        FieldWriter output = row.beginEvent(type, partition, actor);
+        output.writeBytes(
+                GroupEvent.TASK_KEY_FIELD_NUMBER,
+                record.originQueueId == 0
+                        ? record.taskKey
+                        : partitions.formatTaskKey(task).getBytes(UTF_8));
+        output.writeBytes(GroupEvent.ORDERING_KEY_FIELD_NUMBER, record.orderingKey);
+        output.writeVarint(GroupEvent.TASK_ID_FIELD_NUMBER, record.taskId);
+        output.writeVarint(GroupEvent.ATTEMPT_FIELD_NUMBER, record.attempt);
+        if (!detail.isEmpty()) output.writeBytes(GroupEvent.DETAIL_FIELD_NUMBER, detail.getBytes(UTF_8));
+        if (record.getStep() > 1) output.writeVarint(GroupEvent.STEP_FIELD_NUMBER, record.getStep());
+        row.endEvent();
+    }
+
+    /** Records an event of an ordering key, or of the partition's queue if {@code orderingKey} is empty. */
+    public void recordOperatorEvent(QueuePartition partition, TaskEvent.Type type, String orderingKey, String actor) {
+        EventRow row = findRow(partition);
+        if (row == null) return;
+        row.beginEvent(type, partition, ByteString.copyFromUtf8(actor))
+                .writeBytes(GroupEvent.ORDERING_KEY_FIELD_NUMBER, orderingKey.getBytes(UTF_8));
+        row.endEvent();
+    }
+
+    /** Call before {@code partition} gets {@code settings}. Only a queue's first partition records the change. */
+    public void recordQueueUpdate(QueuePartition partition, QueueSettings settings) {
+        if (partition.getIndex() != 0) return;
+        if (settings.getPaused() != partition.isPaused())
+            recordOperatorEvent(
+                    partition,
+                    settings.getPaused() ? TaskEvent.Type.QUEUE_PAUSED : TaskEvent.Type.QUEUE_RESUMED,
+                    "",
+                    "");
+        if (!settings.toBuilder().setPaused(partition.isPaused()).build().equals(partition.getSettings()))
+            recordOperatorEvent(partition, TaskEvent.Type.QUEUE_UPDATED, "", "");
+    }
+
+    public void encodeChanges(Mutations.Builder mutations) {
+        if (changedFeeds.isEmpty()) return;
+        for (EventRow row : openRows) row.encode(mutations);
+        openRows.clear();
+        RowEncoder encoder = storage.resources.rowEncoder;
+        for (Feed feed : changedFeeds) {
+            feed.writeRecord(encoder.beginValue());
+            encoder.putValue(mutations, FeedRows.createRecordKey(feed.groupId), Mutations.NEVER_EXPIRES);
+            feed.isChanged = false;
+            feed.openRow = null;
+        }
+        changedFeeds.clear();
+    }
+
+    /** Returns the row for the next event, or null if the partition's group has no feed. */
+    private @Nullable EventRow findRow(QueuePartition partition) {
+        GroupRecord group = partition.getDescriptor().getGroup();
+        // A partition that the group has gained can have a task before any request has copied the settings here.
+        Feed feed = group.hasFeed()
+                ? applySettings(group.getGroupId(), group.getFeed())
+                : feedsByGroupId.isEmpty() ? null : feedsByGroupId.get(group.getGroupId());
+        if (feed == null || feed.getId() == 0) return null;
+        if (feed.openRow == null || feed.openRow.output.size() >= MAX_ROW_BYTES) {
+            feed.openRow = new EventRow(feed);
+            openRows.add(feed.openRow);
+            storage.tenure.afterCommit(feed.openRow);
+            markChanged(feed);
+        }
+        return feed.openRow;
+    }
+
+    private void markChanged(Feed feed) {
+        storage.tenure.requestCommit(ROW_OVERHEAD_BYTES);
+        if (!feed.isChanged) changedFeeds.add(feed);
+        feed.isChanged = true;
+    }
+
+    /** Consecutive events of one feed in one commit. */
+    final class EventRow implements Tenure.CommitCallback {
+        private final Feed feed;
+        private final long feedId;
+        private final long expiryMillis;
+
+        /** Returns to its pool when the row is encoded. */
+        private final FieldWriter output = storage.context.writers.acquireWriter();
+
+        private long endOffset;
+        private int eventCount;
+        private int lengthOffset;
+
+        EventRow(Feed feed) {
+            this.feed = feed;
+            feedId = feed.getId();
+            expiryMillis = feed.advanceExpiry(storage.tenure.getShardTimeMillis());
+        }
+
+        FieldWriter beginEvent(TaskEvent.Type type, QueuePartition partition, ByteString actor) {
+            lengthOffset = output.beginDelimitedMessage();
+            output.writeVarint(GroupEvent.TYPE_FIELD_NUMBER, type.getNumber());
+            output.writeVarint(GroupEvent.TIME_FIELD_NUMBER, storage.context.getWallMillis());
+            output.writeBytes(GroupEvent.QUEUE_FIELD_NUMBER, partition.getEncodedQueueName());
+            output.writeBytes(GroupEvent.ACTOR_FIELD_NUMBER, actor);
+            return output;
+        }
+
+        void endEvent() {
+            output.endMessage(lengthOffset);
+            eventCount++;
+            endOffset = ++feed.endOffset;
+            storage.tenure.requestCommit(output.size() - lengthOffset);
+        }
+
+        void encode(Mutations.Builder mutations) {
+            mutations.put(
+                    FeedRows.createEventsKey(feedId, endOffset, eventCount),
+                    output.getArray(),
+                    output.size(),
+                    expiryMillis);
+            storage.context.writers.releaseWriter(output);
+        }
+
+        @Override
+        public void onCommitted() {
+            if (feed.getId() != feedId) return;
+            feed.committedOffset = endOffset;
+            storage.waiters.wake(feed);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.fenceq.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.fenceq.core.access.Action;
+import io.fenceq.core.access.Principal;
+import io.fenceq.core.common.Context;
+import io.fenceq.protocol.v1.ErrorCode;
+import io.fenceq.protocol.v1.GroupEvent;
+import io.fenceq.protocol.v1.ListEventsResponse;
+import io.fenceq.protocol.v1.Response;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ChangeFeedTest {
+    private final SingleBroker broker = new SingleBroker();
+    private String cursor = "";
+
+    @BeforeEach
+    void createFeed() {
+        broker.call("create_queue {queue: 'charges' ordering_group: 'payments' partition_count: 3}");
+        broker.assertFails(ErrorCode.FEED_DISABLED, createListing(""));
+        setRetention(80_000);
+    }
+
+    @Test
+    void recordsTransitionsAndOperatorActionsAcrossATakeover() {
+        broker.setPrincipal(new Principal("alice", "ID", EnumSet.allOf(Action.class), List.of("*")));
+        broker.enqueueTasks("charges", "account", "a", "a");
+        broker.failTask(broker.leaseTask("a"), "error: 'sanctions hit' permanent: true");
+        assertEquals(List.of("ENQUEUED a", "LEASED a worker-1", "FAILED a sanctions hit", "BLOCKED a"), readEvents());
+        broker.restart();
+        broker.call(
+                "repair_task {queue: 'charges' task_key: 'a' ordering_key: 'account' action: RETRY reason: 'cleared'}");
+        broker.drainTasks();
+        for (int count = 0; count < 2; count++)
+            broker.call("update_ordering_key {queue: 'charges' ordering_key: 'account' paused: true}");
+        assertEquals(
+                List.of("RETRIED a alice cleared", "LEASED a worker-1", "COMPLETED a", "KEY_PAUSED alice"),
+                readEvents());
+        broker.call("update_queue {queue: 'charges' settings {paused: true max_attempts: 3}}");
+        assertEquals(List.of("QUEUE_PAUSED", "QUEUE_UPDATED"), readEvents());
+    }
+
+    @Test
+    void waitsWithoutReadingTheStore() {
+        List<Response> responses = broker.submit(createListing("wait_millis: 20000"));
+        broker.advanceMillis(100);
+        broker.takeReads();
+        broker.advanceMillis(15_000);
+        assertEquals(List.of(), broker.takeReads());
+        assertEquals(List.of(), responses);
+        long startNanos = broker.getNanos();
+        broker.enqueueTasks("charges", "account", "a");
+        ListEventsResponse page = broker.await(responses).getListEvents();
+        assertEquals("a", page.getEvents(0).getTaskKey());
+        assertTrue(broker.getNanos() - startNanos < 50 * Context.MILLISECOND);
+
+        cursor = page.getCursor();
+        startNanos = broker.getNanos();
+        assertEquals(
+                cursor,
+                broker.call(createListing("wait_millis: 60000")).getListEvents().getCursor());
+        assertEquals(60, (broker.getNanos() - startNanos) / Context.SECOND);
+    }
+
+    @Test
+    void cursorExpiresOnlyIfItHasMissedAnEvent() {
+        broker.enqueueTasks("charges", "account", "a");
+        readEvents();
+        broker.advanceMillis(120_000);
+        broker.enqueueTasks("charges", "account", "b");
+        assertEquals(List.of("ENQUEUED b"), readEvents());
+        broker.enqueueTasks("charges", "account", "c");
+        broker.advanceMillis(120_000);
+        broker.enqueueTasks("charges", "account", "d");
+        broker.assertFails(ErrorCode.CURSOR_EXPIRED, createListing(""));
+        cursor = "";
+        assertEquals(List.of("ENQUEUED d"), readEvents());
+    }
+
+    @Test
+    void shorterRetentionLeavesNoGap() {
+        broker.enqueueTasks("charges", "account", "a");
+        setRetention(1_000);
+        broker.enqueueTasks("charges", "account", "b");
+        broker.advanceMillis(30_000);
+        broker.enqueueTasks("charges", "account", "c");
+        assertEquals(List.of("ENQUEUED a", "ENQUEUED b", "ENQUEUED c"), readEvents());
+    }
+
+    @Test
+    void turningTheFeedOffEndsItsCursorsAndWaits() {
+        broker.enqueueTasks("charges", "account", "a");
+        readEvents();
+        List<Response> responses = broker.submit(createListing("wait_millis: 20000"));
+        broker.advanceMillis(100);
+        setRetention(0);
+        assertEquals(
+                ErrorCode.FEED_DISABLED, broker.await(responses).getProblem().getCode());
+        broker.enqueueTasks("charges", "account", "b");
+        setRetention(80_000);
+        broker.enqueueTasks("charges", "account", "c");
+        broker.assertFails(ErrorCode.CURSOR_EXPIRED, createListing(""));
+        cursor = "";
+        assertEquals(List.of("ENQUEUED c"), readEvents());
+    }
+
+    @Test
+    void restoreEndsCursorsAndKeepsTheFeed() {
+        broker.enqueueTasks("charges", "account", "a");
+        var snapshot = broker.takeSnapshot();
+        broker.enqueueTasks("charges", "account", "b");
+        readEvents();
+        broker.restoreShards(snapshot, shard -> true);
+        broker.enqueueTasks("charges", "account", "c", "d");
+        broker.assertFails(ErrorCode.HISTORY_CHANGED, createListing(""));
+        cursor = "";
+        assertEquals(List.of("ENQUEUED a", "ENQUEUED c", "ENQUEUED d"), readEvents());
+    }
+
+    @Test
+    void catalogRegainsLostSettingsFromOtherShards() {
+        var snapshot = broker.takeSnapshot();
+        setRetention(90_000);
+        broker.restoreShards(snapshot, shard -> shard == Context.CATALOG_SHARD);
+        assertEquals(
+                90_000,
+                broker.call("get_group {group: 'payments'}").getGetGroup().getEventRetentionMillis());
+    }
+
+    @Test
+    void omitsQueuesBeyondTheScope() {
+        broker.createQueue("payments.refunds", "");
+        broker.enqueueTasks("charges", "account", "a");
+        broker.enqueueTasks("payments.refunds", "account", "b");
+        broker.setPrincipal(new Principal("refunds", "ID", Set.of(Action.READ), List.of("payments*")));
+        assertEquals(List.of("ENQUEUED b"), readEvents());
+    }
+
+    @Test
+    void refusesInvalidInput() {
+        readEvents();
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, "list_events {group: 'other' cursor: '" + cursor + "'}");
+        for (String fields : List.of("wait_millis: 60001", "page_size: 0", "page_size: 10001"))
+            broker.assertFails(ErrorCode.INVALID_ARGUMENT, createListing(fields));
+        for (String malformed : List.of(cursor.substring(0, cursor.length() - 4), "?", "AA")) {
+            cursor = malformed;
+            broker.assertFails(ErrorCode.INVALID_ARGUMENT, createListing(""));
+        }
+        broker.assertFails(ErrorCode.INVALID_ARGUMENT, "update_group {group: 'payments' event_retention_millis: 999}");
+    }
+
+    private void setRetention(long millis) {
+        broker.call("update_group {group: 'payments' event_retention_millis: " + millis + "}");
+    }
+
+    private String createListing(String fields) {
+        return "list_events {group: 'payments' cursor: '" + cursor + "' " + fields + "}";
+    }
+
+    private List<String> readEvents() {
+        List<String> events = new ArrayList<>();
+        ListEventsResponse page;
+        do {
+            page = broker.call(createListing("page_size: 3")).getListEvents();
+            for (GroupEvent event : page.getEventsList())
+                events.add(String.join(
+                                " ", event.getType().name(), event.getTaskKey(), event.getActor(), event.getDetail())
+                        .replaceAll(" +", " ")
+                        .strip());
+            cursor = page.getCursor();
+        } while (page.getHasMore());
+        return events;
+    }
+}

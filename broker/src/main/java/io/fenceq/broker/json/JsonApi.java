@@ -1,5 +1,6 @@
 package io.fenceq.broker.json;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
 import io.fenceq.broker.call.GatewayAccess;
 import io.fenceq.broker.codec.ApiOperation;
@@ -11,6 +12,9 @@ import io.fenceq.broker.http.Exchange;
 import io.fenceq.broker.http.HttpProblems;
 import io.fenceq.broker.http.HttpResponses;
 import io.fenceq.broker.monitoring.Monitoring;
+import io.fenceq.broker.problem.ApiException;
+import io.fenceq.protocol.v1.CallOrder;
+import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.Response;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -20,6 +24,8 @@ import java.util.List;
 /** Serves the routes of {@link HttpRoute} and the broker's status. A body is JSON, whatever its content type. */
 public final class JsonApi {
     static final String STATUS_PATH = "/v1/status";
+    /** Carries {@code CallOrder.age_millis}. */
+    private static final String CALL_AGE_HEADER = "fenceq-call-age-millis";
 
     private final GatewayAccess gatewayAccess;
     private final Monitoring monitoring;
@@ -59,8 +65,19 @@ public final class JsonApi {
         target.queryParameters().forEach(entry -> reader.readParameter(entry.getKey(), entry.getValue()));
         reader.readBody(body);
         exchange.answerWhenComplete(
-                gatewayAccess.submitRequest(exchange, operation.createRequest(argument.build())),
+                gatewayAccess.submitRequest(exchange, addCallOrder(exchange, operation.createRequest(argument.build()))),
                 response -> exchange.sendResponse(renderResponse(operation, response)));
+    }
+
+    private static Request addCallOrder(Exchange exchange, Request request) {
+        String header = request.hasEnqueueTask() || request.hasEnqueueTasks() ? exchange.findHeader(CALL_AGE_HEADER) : null;
+        if (header == null) return request;
+        Long ageMillis = Longs.tryParse(header);
+        if (ageMillis == null || ageMillis < 0) {
+            throw ApiException.createInvalidArgument(
+                    CALL_AGE_HEADER + " must be a number of at least 0, but is " + ApiException.quoteText(header));
+        }
+        return request.toBuilder().setCallOrder(CallOrder.newBuilder().setAgeMillis(ageMillis)).build();
     }
 
     private static FullHttpResponse renderResponse(ApiOperation operation, Response response) {

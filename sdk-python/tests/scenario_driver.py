@@ -111,7 +111,7 @@ class Driver:
                     call_timeout=timedelta(milliseconds=command["callTimeoutMillis"]),
                     preferred_address=command["addresses"][0],
                     tls_ca_file=command.get("tlsCaFile"),
-                    token_file=command["tokenFile"],
+                    token_file=command.get("tokenFile"),
                 )
                 client_type = fenceq.AsyncClient if sys.argv[1] == "asyncio" else fenceq.Client
                 self.client = client_type(command["addresses"], options)

@@ -17,8 +17,16 @@ import pytest
 from fenceq import AsyncClient, Client, ClientOptions, FenceqError, OrderingKeySuspendedError, Task, TaskRequest
 
 LEASED_TASK = {
-    "queue": "q", "taskKey": "charge", "taskId": "1", "attempt": 1, "partition": 0, "idempotencyKey": "i",
-    "payloadBase64": "/w==", "enqueuedAt": 0, "leaseMillis": 60_000, "receipt": "r",
+    "queue": "q",
+    "taskKey": "charge",
+    "taskId": "1",
+    "attempt": 1,
+    "partition": 0,
+    "idempotencyKey": "i",
+    "payloadBase64": "/w==",
+    "enqueuedAt": 0,
+    "leaseMillis": 60_000,
+    "receipt": "r",
 }
 
 

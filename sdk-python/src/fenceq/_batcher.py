@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from time import monotonic
 
-from ._errors import FenceqError
+from ._errors import FenceqError, OrderingKeySuspendedError
 from ._request import EnqueueResult
 from ._transport import JsonObject, Transport, parse_problem
 
@@ -16,6 +16,7 @@ _MAX_CONCURRENT_REQUESTS = 32
 @dataclass(slots=True)
 class _Entry:
     tasks: Sequence[bytes]
+    first_call_time: float
     outcome: asyncio.Future[list[EnqueueResult] | FenceqError]
     is_sent: bool = False
     must_be_sent_alone: bool = False
@@ -30,9 +31,9 @@ class Batcher:
         self._senders: set[asyncio.Task[None]] = set()
         self._is_sender_starting = False
 
-    async def send_tasks(self, tasks: Sequence[bytes], deadline: float) -> list[EnqueueResult]:
+    async def send_tasks(self, tasks: Sequence[bytes], first_call_time: float, deadline: float) -> list[EnqueueResult]:
         """Makes one try for tasks that are committed together or not at all."""
-        entry = _Entry(tasks, asyncio.get_running_loop().create_future())
+        entry = _Entry(tasks, first_call_time, asyncio.get_running_loop().create_future())
         self._entries.append(entry)
         self._start_sender()
         try:
@@ -41,7 +42,7 @@ class Batcher:
         except TimeoutError:
             raise FenceqError("OUTCOME_UNKNOWN" if entry.is_sent else "UNAVAILABLE", "the call timed out") from None
         if isinstance(outcome, FenceqError):
-            raise FenceqError(outcome.code, outcome.detail)  # A shared exception would collect every traceback.
+            raise type(outcome)(outcome.code, outcome.detail)  # A shared exception would collect every traceback.
         return outcome
 
     async def close(self) -> None:
@@ -83,27 +84,27 @@ class Batcher:
         self._start_sender()
         if not batch:
             return
-        tasks = [task for entry in batch for task in entry.tasks]
+        body = b'{"tasks":[%b]}' % b",".join(task for entry in batch for task in entry.tasks)
+        age_seconds = monotonic() - min(entry.first_call_time for entry in batch)
         broker = self._transport.broker
         outcomes: list[list[EnqueueResult] | FenceqError]
+        is_refused = False
         try:
             response = await self._transport.send_request(
-                broker, "POST", "/v1/tasks", b'{"tasks":[%b]}' % b",".join(tasks)
+                broker, "POST", "/v1/tasks", body, call_age_seconds=age_seconds
             )
             outcomes = _parse_outcomes(batch, response)
         except FenceqError as error:
-            if not error.is_retryable and len(batch) > 1:
-                # One task can have caused this, for example by a queue beyond the token's scope.
-                for entry in batch:
-                    entry.is_sent, entry.must_be_sent_alone = False, True
-                self._entries.extendleft(reversed(batch))
-                return
-            outcomes = [error] * len(batch)
+            outcomes, is_refused = [error] * len(batch), not error.is_retryable
         failures = [outcome for outcome in outcomes if isinstance(outcome, FenceqError)]
         if len(failures) == len(batch):
             self._transport.record_failure(broker, failures[0])
         for entry, outcome in zip(batch, outcomes, strict=True):
-            if not entry.outcome.cancelled():
+            if len(batch) > 1 and (is_refused or isinstance(outcome, OrderingKeySuspendedError)):
+                # Another entry can be the cause, by its age or by a queue beyond the token's scope.
+                entry.is_sent, entry.must_be_sent_alone = False, True
+                self._entries.append(entry)
+            elif not entry.outcome.cancelled():
                 entry.outcome.set_result(outcome)
 
 

@@ -30,6 +30,10 @@ class FenceqError(Exception):
 class OrderingKeySuspendedError(FenceqError):
     """An earlier enqueue of the ordering key has failed. Repeat the failed calls in order, or resume the key."""
 
+    @property
+    def is_retryable(self) -> bool:
+        return False
+
 
 class TaskFailedError(Exception):
     """Raised by a handler. `retry_delay` replaces the queue's backoff; `permanent` blocks the ordering key."""

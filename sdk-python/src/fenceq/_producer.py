@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from collections import deque
 from collections.abc import Coroutine, Sequence
 from dataclasses import dataclass, replace
@@ -9,7 +10,7 @@ from time import monotonic
 from typing import Any
 
 from ._batcher import MAX_BATCH_BYTES, MAX_BATCH_TASKS, Batcher
-from ._errors import FenceqError
+from ._errors import FenceqError, OrderingKeySuspendedError
 from ._options import ClientOptions
 from ._request import EncodedTask, EnqueueResult
 from ._retry import retry_until
@@ -118,7 +119,10 @@ class Producer:
 
     async def _send_together(self, batch: list[_Call], waiting_calls: deque[_Call]) -> None:
         """Returns to `waiting_calls` those of `batch` for which a failure need not be final."""
-        make_try = functools.partial(self._batcher.send_tasks, [task.json for call in batch for task in call.tasks])
+        tasks = [task for call in batch for task in call.tasks]
+        key = tasks[0].ordering_key
+        first_call_time = math.inf if key is None else self.suspensions.get_first_call_time(key, tasks)
+        make_try = functools.partial(self._batcher.send_tasks, [task.json for task in tasks], first_call_time)
         try:
             results = iter(await retry_until(batch[0].deadline, make_try))
         except FenceqError as error:
@@ -131,13 +135,15 @@ class Producer:
             waiting_calls.extendleft(reversed(batch))
             return
         for call in batch:
-            if (key := call.tasks[0].ordering_key) is not None:
+            if key is not None:
                 self.suspensions.record_success(key, call.tasks)
             self._finish_call(call, [next(results) for _ in call.tasks])
 
     def _fail_call(self, call: _Call, error: FenceqError) -> None:
         if (key := call.tasks[0].ordering_key) is not None:
             self.suspensions.record_failure(key, call.tasks, call.tasks[0].queue)
+            if isinstance(error, OrderingKeySuspendedError):
+                self.suspensions.require_resume(key, call.tasks[0].queue)
         self._finish_call(call, error)
 
     def _finish_call(self, call: _Call, outcome: Outcome) -> None:

@@ -4,6 +4,7 @@ from base64 import b64encode
 from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import UTC, datetime, timedelta
+from time import monotonic
 from urllib.parse import quote, urlencode
 
 from ._errors import FenceqError, convert_to_millis
@@ -59,6 +60,7 @@ class EncodedTask:
     json: bytes = b""
     content_digest: int | None = None
     refusal: FenceqError | None = None
+    call_time: float = field(default_factory=monotonic)
 
 
 def encode_task(queue: str, request: TaskRequest) -> EncodedTask:

@@ -21,6 +21,7 @@ class _FailedTask:
     queue: str
     task_key: str
     content_digest: int | None
+    call_time: float
     cause_queue: str
     """The queue of the task whose failure made this one fail. Resuming that queue removes this one too."""
 
@@ -29,8 +30,8 @@ class _FailedTask:
 class _SuspendedKey:
     failed_tasks: dict[tuple[str, str], _FailedTask] = field(default_factory=dict)
     """By queue and task key, in the order of their first calls."""
-    overflowed_queues: set[str] = field(default_factory=set)
-    """The cause queues of failed tasks that were not recorded. Only a resume of each ends the suspension."""
+    queues_to_resume: set[str] = field(default_factory=set)
+    """The key's order is lost in these, by a restore or by too many failed tasks. Only a resume of each helps."""
 
 
 class Suspensions:
@@ -53,11 +54,11 @@ class Suspensions:
         await self._look_up_groups(key, queue, deadline)
         while True:
             suspended = self._keys.get(key) or _SuspendedKey()
-            if self._are_all_keys_suspended or suspended.overflowed_queues:
-                remedy = "resume all ordering keys" if self._are_all_keys_suspended else "resume the key"
-                return self._reject(
-                    key, tasks, min(suspended.overflowed_queues, default=queue), "many enqueues", remedy
-                )
+            if self._are_all_keys_suspended:
+                return self._reject(key, tasks, queue, "too many enqueues have failed; resume all ordering keys")
+            if suspended.queues_to_resume:
+                reason = "too many enqueues have failed, or one precedes a restore; resume the key"
+                return self._reject(key, tasks, min(suspended.queues_to_resume), reason)
             failed_tasks = (
                 each for each in suspended.failed_tasks.values() if self._may_share_group(each.queue, queue)
             )
@@ -73,7 +74,14 @@ class Suspensions:
                 self._remove_task(key, unconfirmed.pop(task.task_key))
             elif (failed.queue, failed.task_key) in suspended.failed_tasks:  # Otherwise the key was resumed meanwhile.
                 subject = f"the enqueue of task_key {failed.task_key!r} to queue {failed.queue!r}"
-                return self._reject(key, tasks, failed.cause_queue, subject, "repeat it or resume the key")
+                return self._reject(key, tasks, failed.cause_queue, f"{subject} failed; repeat it or resume the key")
+
+    def get_first_call_time(self, key: str, tasks: Sequence[EncodedTask]) -> float:
+        failed_tasks = self._keys[key].failed_tasks if key in self._keys else {}
+        return min((failed_tasks.get((task.queue, task.task_key)) or task).call_time for task in tasks)
+
+    def require_resume(self, key: str, queue: str) -> None:
+        self._keys.setdefault(key, _SuspendedKey()).queues_to_resume.add(queue)
 
     def record_success(self, key: str, tasks: Sequence[EncodedTask]) -> None:
         for task in tasks:
@@ -88,17 +96,17 @@ class Suspensions:
             if failed := suspended.failed_tasks.get((task.queue, task.task_key)):
                 failed.content_digest = task.content_digest
             elif len(suspended.failed_tasks) == _MAX_FAILED_TASKS_PER_KEY:
-                suspended.overflowed_queues.add(cause_queue)
+                suspended.queues_to_resume.add(cause_queue)
             else:
-                failed = _FailedTask(task.queue, task.task_key, task.content_digest, cause_queue)
+                failed = _FailedTask(task.queue, task.task_key, task.content_digest, task.call_time, cause_queue)
                 suspended.failed_tasks[task.queue, task.task_key] = failed
                 self._failed_task_count += 1
 
     def resume_key(self, queue: str, key: str) -> None:
         if suspended := self._keys.get(key):
             group = self._groups_by_queue.get(queue)
-            suspended.overflowed_queues -= {
-                other for other in suspended.overflowed_queues if other == queue or self._is_in_group(other, group)
+            suspended.queues_to_resume -= {
+                other for other in suspended.queues_to_resume if other == queue or self._is_in_group(other, group)
             }
             for failed in list(suspended.failed_tasks.values()):
                 if queue in (failed.queue, failed.cause_queue) or self._is_in_group(failed.queue, group):
@@ -112,13 +120,9 @@ class Suspensions:
         self._failed_task_count = 0
         self._are_all_keys_suspended = False
 
-    def _reject(
-        self, key: str, tasks: Sequence[EncodedTask], cause_queue: str, subject: str, remedy: str
-    ) -> FenceqError:
+    def _reject(self, key: str, tasks: Sequence[EncodedTask], cause_queue: str, reason: str) -> FenceqError:
         self.record_failure(key, tasks, cause_queue)
-        return OrderingKeySuspendedError(
-            "UNAVAILABLE", f"ordering_key {key!r} is suspended: {subject} failed; {remedy}"
-        )
+        return OrderingKeySuspendedError("UNAVAILABLE", f"ordering_key {key!r} is suspended: {reason}")
 
     def _remove_task(self, key: str, task: EncodedTask | _FailedTask) -> None:
         if key in self._keys and (task.queue, task.task_key) in self._keys[key].failed_tasks:

@@ -16,7 +16,7 @@ from typing import Any
 import aiohttp
 from yarl import URL
 
-from ._errors import FenceqError
+from ._errors import FenceqError, OrderingKeySuspendedError
 from ._options import ClientOptions
 
 JsonObject = dict[str, Any]
@@ -33,6 +33,8 @@ _SILENCE_SECONDS = 1.25
 _MIN_PROBE_TIMEOUT_SECONDS = 1.0
 _MAX_PROBE_TIMEOUT_SECONDS = 8.0
 _TOKEN_REFRESH_SECONDS = 1.0
+# No restore or recovery is faster.
+_MIN_SENT_CALL_AGE_SECONDS = 0.1
 _ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[\da-fA-F:.]+\]):\d{1,5}", re.ASCII)
 
 _encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
@@ -43,6 +45,8 @@ def encode_json(fields: JsonObject) -> bytes:
 
 
 def parse_problem(problem: JsonObject) -> FenceqError:
+    if problem["code"] == "UNAVAILABLE" and not problem.get("retryable"):  # The call precedes a restore.
+        return OrderingKeySuspendedError("UNAVAILABLE", f"{problem.get('detail')}; resume the key")
     return FenceqError(problem["code"], problem.get("detail", ""))
 
 
@@ -83,7 +87,13 @@ class Transport:
         self._is_closed = False
 
     async def send_request(
-        self, broker: Broker, method: str, path: str, body: bytes | None = None, wait_seconds: float = 0
+        self,
+        broker: Broker,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        wait_seconds: float = 0,
+        call_age_seconds: float = 0,
     ) -> JsonObject:
         """Makes one try. After a failure that another broker might not have, `self.broker` is the next one."""
         body_bytes = len(body or b"")
@@ -96,6 +106,8 @@ class Transport:
                 self._monitor_request(broker, timeout)
                 url = URL(broker.url + path, encoded=True)
                 headers = self._get_headers()
+                if call_age_seconds >= _MIN_SENT_CALL_AGE_SECONDS:
+                    headers = {**headers, "Fenceq-Call-Age-Millis": str(int(call_age_seconds * 1000))}
                 async with session.request(method, url, data=body, headers=headers, allow_redirects=False) as response:
                     broker.record_response()
                     if not response.content.is_eof() and not timeout.expired():

@@ -7,7 +7,8 @@ import java.nio.file.Path;
 /** The SDKs that use the HTTP API. Their programs are in the directory that {@link #DIRECTORY_VARIABLE} names. */
 enum HttpSdk {
     PYTHON_THREADS,
-    PYTHON_ASYNCIO;
+    PYTHON_ASYNCIO,
+    GO;
 
     static final String DIRECTORY_VARIABLE = "FENCEQ_SDK_BIN";
 
@@ -16,6 +17,12 @@ enum HttpSdk {
     }
 
     SdkDriver startDriver(Redirect log) throws IOException {
+        if (this == GO) {
+            // The go command caches the driver, and passes its streams on.
+            return new ProcessDriver(
+                    new ProcessBuilder(findProgram("go"), "-C", "../sdk-go", "run", "./internal/scenariodriver")
+                            .redirectError(log));
+        }
         var command = new ProcessBuilder(
                 findProgram("python3"),
                 "../sdk-python/tests/scenario_driver.py",

@@ -41,6 +41,7 @@ final class ProcessDriver extends SdkDriver {
         commands.close();
         Process exited =
                 process.onExit().completeOnTimeout(null, 60, TimeUnit.SECONDS).join();
+        process.descendants().forEach(ProcessHandle::destroyForcibly);
         process.destroyForcibly();
         assertTrue(exited != null, "the process did not exit after its client was closed");
         assertEquals(0, exited.exitValue());

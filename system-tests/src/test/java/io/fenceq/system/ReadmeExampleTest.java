@@ -52,6 +52,17 @@ class ReadmeExampleTest {
 
     @Test
     @EnabledIfEnvironmentVariable(named = HttpSdk.DIRECTORY_VARIABLE, matches = ".+")
+    void runsGoProgramWithUnpackedModule() throws Exception {
+        String go = HttpSdk.findProgram("go");
+        runCommand(Path.of(".."), "sdk-go/package", directory.toString(), "1.0.0");
+        runCommand(directory, go, "mod", "init", "example.com/payments");
+        runCommand(directory, "tar", "-xzf", "fenceq-go-1.0.0.tar.gz");
+        runCommand(directory, go, "mod", "edit", "-require=fenceq@v1.0.0", "-replace=fenceq=./fenceq-go-1.0.0");
+        runExample("docs/go-sdk.md", "go", "main.go", go, "run");
+    }
+
+    @Test
+    @EnabledIfEnvironmentVariable(named = HttpSdk.DIRECTORY_VARIABLE, matches = ".+")
     void runsWorkerWithoutSdk() throws Exception {
         runExample("docs/worker-without-sdk.md", "python", "worker.py", HttpSdk.findProgram("python3"), "-u");
     }

@@ -65,19 +65,23 @@ public final class JsonApi {
         target.queryParameters().forEach(entry -> reader.readParameter(entry.getKey(), entry.getValue()));
         reader.readBody(body);
         exchange.answerWhenComplete(
-                gatewayAccess.submitRequest(exchange, addCallOrder(exchange, operation.createRequest(argument.build()))),
+                gatewayAccess.submitRequest(
+                        exchange, addCallOrder(exchange, operation.createRequest(argument.build()))),
                 response -> exchange.sendResponse(renderResponse(operation, response)));
     }
 
     private static Request addCallOrder(Exchange exchange, Request request) {
-        String header = request.hasEnqueueTask() || request.hasEnqueueTasks() ? exchange.findHeader(CALL_AGE_HEADER) : null;
+        String header =
+                request.hasEnqueueTask() || request.hasEnqueueTasks() ? exchange.findHeader(CALL_AGE_HEADER) : null;
         if (header == null) return request;
         Long ageMillis = Longs.tryParse(header);
         if (ageMillis == null || ageMillis < 0) {
             throw ApiException.createInvalidArgument(
                     CALL_AGE_HEADER + " must be a number of at least 0, but is " + ApiException.quoteText(header));
         }
-        return request.toBuilder().setCallOrder(CallOrder.newBuilder().setAgeMillis(ageMillis)).build();
+        return request.toBuilder()
+                .setCallOrder(CallOrder.newBuilder().setAgeMillis(ageMillis))
+                .build();
     }
 
     private static FullHttpResponse renderResponse(ApiOperation operation, Response response) {

@@ -1,0 +1,158 @@
+package fenceq
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	maxBatchTasks         = 1000
+	maxBatchBytes         = 4 << 20
+	maxConcurrentRequests = 32
+)
+
+type enqueueOutcome struct {
+	results []EnqueueResult
+	failure *Error
+}
+
+type batchEntry struct {
+	tasks []encodedTask
+	// firstCallTime is zero for a task without an ordering key.
+	firstCallTime time.Time
+	outcome       chan enqueueOutcome
+	// These fields are guarded by the batcher's mutex.
+	isSent, isAbandoned, mustBeSentAlone bool
+}
+
+// batcher combines the concurrent enqueues of different ordering keys into one request.
+type batcher struct {
+	transport *transport
+	// lifetime is done when no enqueue awaits a response any more.
+	lifetime context.Context
+
+	mutex       sync.Mutex
+	entries     []*batchEntry
+	senderCount int
+}
+
+// sendTasks makes one try for tasks that are committed together or not at all.
+func (b *batcher) sendTasks(ctx context.Context, tasks []encodedTask, firstCallTime time.Time) enqueueOutcome {
+	entry := &batchEntry{tasks: tasks, firstCallTime: firstCallTime, outcome: make(chan enqueueOutcome, 1)}
+	b.addEntry(entry, false)
+	select {
+	case outcome := <-entry.outcome:
+		return outcome
+	case <-ctx.Done():
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry.isAbandoned = true
+	if entry.isSent {
+		return enqueueOutcome{failure: newError(CodeOutcomeUnknown, "the call timed out")}
+	}
+	return enqueueOutcome{failure: newError(CodeUnavailable, "the call timed out")}
+}
+
+func (b *batcher) addEntry(entry *batchEntry, mustBeSentAlone bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry.isSent, entry.mustBeSentAlone = false, mustBeSentAlone
+	b.entries = append(b.entries, entry)
+	if b.senderCount < maxConcurrentRequests {
+		b.senderCount++
+		go func() {
+			for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
+				b.sendBatch(batch)
+			}
+		}()
+	}
+}
+
+// takeBatch ends the calling sender if it returns no entry.
+func (b *batcher) takeBatch() (batch []*batchEntry) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for taskCount, byteCount := 0, 0; len(b.entries) > 0; b.entries[0], b.entries = nil, b.entries[1:] {
+		entry := b.entries[0]
+		if entry.isAbandoned {
+			continue
+		}
+		taskCount, byteCount = taskCount+len(entry.tasks), byteCount+countBytes(entry.tasks)
+		isFull := taskCount > maxBatchTasks || byteCount > maxBatchBytes
+		if len(batch) > 0 && (isFull || entry.mustBeSentAlone || batch[0].mustBeSentAlone) {
+			break
+		}
+		entry.isSent = true
+		batch = append(batch, entry)
+	}
+	if len(batch) == 0 {
+		b.senderCount--
+	}
+	return batch
+}
+
+func (b *batcher) sendBatch(batch []*batchEntry) {
+	r := request{method: "POST", path: "/v1/tasks", body: []byte(`{"tasks":[`)}
+	for _, entry := range batch {
+		for _, task := range entry.tasks {
+			r.body = append(append(r.body, task.json...), ',')
+		}
+		if !entry.firstCallTime.IsZero() {
+			r.callAge = max(r.callAge, time.Since(entry.firstCallTime))
+		}
+	}
+	r.body = append(r.body[:len(r.body)-1], "]}"...)
+	var response batchResponse
+	broker := b.transport.current.Load()
+	failure := b.transport.sendRequest(b.lifetime, broker, r, &response)
+	outcomes := make([]enqueueOutcome, len(batch))
+	for index, entry := range batch {
+		if outcomes[index].failure = failure; failure == nil {
+			outcomes[index] = response.takeOutcome(len(entry.tasks))
+		}
+	}
+	if failure == nil && !slices.ContainsFunc(outcomes, func(o enqueueOutcome) bool { return o.failure == nil }) {
+		b.transport.recordFailure(broker, outcomes[0].failure)
+	}
+	for index, entry := range batch {
+		if len(batch) > 1 && ((failure != nil && !failure.IsRetryable()) || outcomes[index].failure.isSuspension()) {
+			// Another entry can be the cause, by its age or by a queue beyond the token's scope.
+			b.addEntry(entry, true)
+		} else {
+			entry.outcome <- outcomes[index]
+		}
+	}
+}
+
+type batchResponse struct {
+	Results []struct {
+		Task    *EnqueueResult
+		Problem problem
+	}
+}
+
+func (r *batchResponse) takeOutcome(taskCount int) (outcome enqueueOutcome) {
+	count := min(taskCount, len(r.Results))
+	for _, result := range r.Results[:count] {
+		if result.Task != nil {
+			outcome.results = append(outcome.results, *result.Task)
+		} else if outcome.failure == nil {
+			outcome.failure = result.Problem.createError()
+		}
+	}
+	r.Results = r.Results[count:]
+	if outcome.failure == nil && len(outcome.results) < taskCount {
+		outcome.failure = newError(CodeOutcomeUnknown, "the response lacks the result of a task")
+	}
+	return outcome
+}
+
+func countBytes(tasks []encodedTask) (byteCount int) {
+	for _, task := range tasks {
+		byteCount += len(task.json)
+	}
+	return byteCount
+}

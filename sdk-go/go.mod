@@ -1,0 +1,3 @@
+module fenceq
+
+go 1.22

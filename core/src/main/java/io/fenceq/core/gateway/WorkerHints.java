@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one stream's worker where to connect, so that its hand-outs and completions need no hop between brokers: to
- * all owners of its queues if it has enough slots, and otherwise to one of them.
+ * all owners of its queues if it has enough slots and its pool has few workers, and otherwise to one of them.
  */
 final class WorkerHints {
     private static final int MIN_SLOTS_PER_STREAM = 4;
     private static final int MAX_STREAMS = 32;
+
+    /** So many workers cover all brokers with one stream each. Further streams would only add heartbeats. */
+    private static final int MIN_SESSIONS_OF_LARGE_POOL = 32;
 
     /** In checks of 100 ms. With the SDKs' own delay, a returning broker gets its workers back at about the pace of its shards. */
     private static final int MAX_RETURN_DELAY_CHECKS = 30;
@@ -70,8 +73,10 @@ final class WorkerHints {
     }
 
     private List<BrokerIdentity> selectBrokers(ShardOwners owners, List<BrokerIdentity> candidates) {
-        if (candidates.size() <= Math.min(MAX_STREAMS, routing.getSlotCount() / MIN_SLOTS_PER_STREAM))
-            return candidates;
+        boolean isPoolEverywhere = candidates.size() == owners.getBrokersCount()
+                && session.pool.countSessions() >= MIN_SESSIONS_OF_LARGE_POOL;
+        int maxStreamCount = Math.min(MAX_STREAMS, routing.getSlotCount() / MIN_SLOTS_PER_STREAM);
+        if (!isPoolEverywhere && candidates.size() <= maxStreamCount) return candidates;
         if (includesPreferredBroker(candidates)) return List.of();
         // The workers of a failed broker have spread over their other addresses. A second move would prolong the
         // failover.

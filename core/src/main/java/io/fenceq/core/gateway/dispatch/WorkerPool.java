@@ -108,6 +108,10 @@ public final class WorkerPool {
         subscriptions = new PoolSubscriptions(pools, this);
     }
 
+    public int countSessions() {
+        return sessionCount;
+    }
+
     boolean hasAnnouncedTasks() {
         return !announcingOwners.isEmpty() || !slowOwners.isEmpty();
     }

@@ -25,6 +25,6 @@ public interface ClientEnvironment {
 
     void schedule(long delayMillis, Runnable action);
 
-    /** Starts an OpenStream call to the broker at {@code address}, on a connection of its own. */
+    /** Starts an OpenStream call to the broker at {@code address}. The connection is not that of a call that has ended. */
     Link<ClientFrame> connect(String address, LinkListener<ServerFrame> listener);
 }

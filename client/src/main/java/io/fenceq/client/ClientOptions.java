@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link FenceqClient}. Immutable. */
 public final class ClientOptions {
-    private final List<String> addresses;
+    /** A broker allows 1,000 calls per connection, and a worker can have several. */
+private static final int MAX_WORKERS_PER_CONNECTION = 100;
+
+private final List<String> addresses;
     private @Nullable String preferredAddress;
     private @Nullable ClientResources resources;
     private ClientSecurity security = ClientSecurity.NONE;
@@ -19,6 +22,7 @@ public final class ClientOptions {
     private int maxPendingCalls = 100_000;
     private long maxPendingBytes = 64L << 20;
     private boolean usesDirectRouting = true;
+private int workersPerConnection = 1;
 
     private ClientOptions(List<String> addresses) {
         this.addresses = addresses;
@@ -55,7 +59,16 @@ public final class ClientOptions {
         return copyWith(copy -> copy.usesDirectRouting = usesDirectRouting);
     }
 
-    /** Uses shared threads, which the caller closes after the client. By default a client has its own. */
+    /**
+     * Lets this many consecutively started workers share an event loop and their connections, from 1 to 100. Default 1. With
+     * thousands of workers, fewer connections shorten a failover.
+     */
+public ClientOptions withWorkersPerConnection(int workerCount) {
+checkArgument(workerCount >= 1 && workerCount <= MAX_WORKERS_PER_CONNECTION, "workerCount must be 1 to %s: %s", MAX_WORKERS_PER_CONNECTION, workerCount);
+return copyWith(copy -> copy.workersPerConnection = workerCount);
+}
+
+/** Uses shared threads, which the caller closes after the client. By default a client has its own. */
     public ClientOptions withResources(ClientResources resources) {
         return copyWith(copy -> copy.resources = resources);
     }
@@ -105,7 +118,11 @@ public final class ClientOptions {
         return usesDirectRouting;
     }
 
-    boolean allowsHint(BrokerIdentity broker) {
+    int getWorkersPerConnection() {
+return workersPerConnection;
+}
+
+boolean allowsHint(BrokerIdentity broker) {
         return !security.exposesToken() || addresses.contains(broker.getAddress());
     }
 
@@ -130,7 +147,8 @@ public final class ClientOptions {
         copy.maxPendingCalls = maxPendingCalls;
         copy.maxPendingBytes = maxPendingBytes;
         copy.usesDirectRouting = usesDirectRouting;
-        change.accept(copy);
+copy.workersPerConnection = workersPerConnection;
+change.accept(copy);
         return copy;
     }
 }

@@ -65,9 +65,9 @@ public final class ClientResources implements AutoCloseable {
         return Thread.currentThread() instanceof EventLoopThread;
     }
 
-    ClientEnvironment createEnvironment(ClientSecurity security) {
+    ClientEnvironment createEnvironment(ClientSecurity security, boolean sharesConnections) {
         return new EventLoopEnvironment(
-                eventLoops.next(), resolverExecutor, new SplittableRandom(random.nextLong()), security);
+                eventLoops.next(), resolverExecutor, new SplittableRandom(random.nextLong()), security, sharesConnections);
     }
 
     Executor getHandlerExecutor() {

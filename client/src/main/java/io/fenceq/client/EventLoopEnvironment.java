@@ -1,5 +1,8 @@
 package io.fenceq.client;
 
+import io.grpc.ManagedChannel;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.fenceq.protocol.Link;
@@ -18,7 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** Runs a producer or worker on the Netty event loop that also serves its connections. */
+/** Runs a producer, or workers, on the Netty event loop that also serves their connections. */
 final class EventLoopEnvironment implements ClientEnvironment {
     private static final int MAX_INBOUND_FRAME_BYTES = 256 << 20;
 
@@ -29,10 +32,15 @@ final class EventLoopEnvironment implements ClientEnvironment {
     private final Executor resolverExecutor;
     private final RandomGenerator random;
     private final ClientSecurity security;
+private final boolean sharesConnections;
+
+/** The connections that take further streams. */
+private final Map<String, BrokerChannel> channelsByAddress = new HashMap<>();
 
     EventLoopEnvironment(
-            EventLoop eventLoop, Executor resolverExecutor, RandomGenerator random, ClientSecurity security) {
-        this.security = security;
+            EventLoop eventLoop, Executor resolverExecutor, RandomGenerator random, ClientSecurity security, boolean sharesConnections) {
+this.security = security;
+this.sharesConnections = sharesConnections;
         this.eventLoop = eventLoop;
         this.resolverExecutor = resolverExecutor;
         this.random = random;
@@ -85,12 +93,12 @@ final class EventLoopEnvironment implements ClientEnvironment {
     }
 
     /** gRPC itself reports only whole messages. */
-    private static Channel createChannel(LinkListener<ServerFrame> listener) {
+    private static Channel createSocket(Runnable onBytesReceived) {
         var channel = new NioSocketChannel();
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
-                listener.onBytesReceived();
+                onBytesReceived.run();
                 context.fireChannelRead(bytes);
             }
         });
@@ -98,10 +106,19 @@ final class EventLoopEnvironment implements ClientEnvironment {
     }
 
     private Link<ClientFrame> openLink(String address, LinkListener<ServerFrame> listener) {
-        // One channel per stream: BrokerConnection decides when and where to reconnect, not gRPC.
+        BrokerChannel channel = channelsByAddress.get(address);
+if (channel == null) {
+channel = new BrokerChannel(this, onBytesReceived -> createChannel(address, onBytesReceived), () -> channelsByAddress.remove(address));
+if (sharesConnections) channelsByAddress.put(address, channel);
+}
+return GrpcLink.open(channel, security.createMetadata(), listener);
+}
+
+/** A channel ends with its connection: BrokerConnection decides when and where to reconnect, not gRPC. */
+private ManagedChannel createChannel(String address, Runnable onBytesReceived) {
         NettyChannelBuilder builder = security.configureChannel(createChannelBuilder(address))
                 .eventLoopGroup(eventLoop)
-                .channelFactory(() -> createChannel(listener))
+                .channelFactory(() -> createSocket(onBytesReceived))
                 .executor(eventLoop)
                 .offloadExecutor(resolverExecutor)
                 .disableServiceConfigLookUp()
@@ -113,6 +130,6 @@ final class EventLoopEnvironment implements ClientEnvironment {
         // Each would search the class path for OpenCensus, under a lock, whenever a connection opens.
         InternalNettyChannelBuilder.setStatsEnabled(builder, false);
         InternalNettyChannelBuilder.setTracingEnabled(builder, false);
-        return GrpcLink.open(builder.build(), security.createMetadata(), this, listener);
+        return builder.build();
     }
 }

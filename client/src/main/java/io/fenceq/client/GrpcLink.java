@@ -20,37 +20,36 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One OpenStream call that owns its channel. The channel's executor is the environment's thread. */
+/** One OpenStream call. The channel's executor is the environment's thread. */
 final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<ClientFrame> {
     private static final Logger logger = LoggerFactory.getLogger(GrpcLink.class);
 
-    /** How long the broker may take to end the call after this side has closed it. */
-    private static final long CLOSE_TIMEOUT_MILLIS = 1_000;
+    
 
     /** Beyond this, requests wait in their connection, where they can still expire unsent. */
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
-    private final ManagedChannel channel;
+    private final BrokerChannel channel;
     private final ClientCall<ClientFrame, ServerFrame> call;
-    private final ClientEnvironment environment;
+    
     private final LinkListener<ServerFrame> listener;
     private boolean wasAccepted;
     private boolean isClosed;
 
-    private GrpcLink(ManagedChannel channel, ClientEnvironment environment, LinkListener<ServerFrame> listener) {
+    private GrpcLink(BrokerChannel channel, LinkListener<ServerFrame> listener) {
         this.channel = channel;
-        this.call = channel.newCall(
+        this.call = channel.grpcChannel.newCall(
                 FenceqGrpc.getOpenStreamMethod(), CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
-        this.environment = environment;
+        
         this.listener = listener;
     }
 
     static GrpcLink open(
-            ManagedChannel channel,
+            BrokerChannel channel,
             Metadata headers,
-            ClientEnvironment environment,
             LinkListener<ServerFrame> listener) {
-        var link = new GrpcLink(channel, environment, listener);
+        var link = new GrpcLink(channel, listener);
+channel.addStream(listener);
         link.call.start(link, headers);
         link.call.request(Integer.MAX_VALUE);
         return link;
@@ -76,21 +75,22 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
         if (isClosed) return;
         isClosed = true;
         call.halfClose();
-        channel.shutdown();
-        environment.schedule(CLOSE_TIMEOUT_MILLIS, channel::shutdownNow);
+        channel.removeStream(listener, /* hasCallEnded= */ false);
     }
 
     @Override
     public void onMessage(ServerFrame frame) {
         wasAccepted = true;
+// Behind a load balancer, only a new connection can reach another broker.
+if (frame.getGoAway() || frame.getSlow()) channel.retire();
         if (!isClosed) listener.onFrame(frame);
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
-        channel.shutdownNow();
+        channel.removeStream(listener, /* hasCallEnded= */ true);
         if (isClosed) return;
-        logger.debug("The stream to {} ended: {}", channel.authority(), status);
+        logger.debug("The stream to {} ended: {}", channel.grpcChannel.authority(), status);
         Problem problem = findProblem(status, trailers);
         if (problem != null)
             listener.onFrame(ServerFrame.newBuilder().setProblem(problem).build());

@@ -22,14 +22,14 @@ final class RequestRouter {
     static final int UNKNOWN_PARTITION = -1;
     static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
-    private static final int MAX_CACHED_QUEUES = 200_000;
+    
 
     private final ClientEnvironment environment;
     private final ClientOptions options;
     private final Runnable onClusterChanged;
     private final BrokerConnection defaultConnection;
     private final Map<String, OwnerConnection> connectionsByBrokerName = new LinkedHashMap<>();
-    private final Map<String, QueueShards> shardsByQueue = new LinkedHashMap<>();
+    private final QueueShardTable queueShards = new QueueShardTable();
     private ShardOwners owners = ShardOwners.getDefaultInstance();
     private long lastRequestId;
     private @Nullable Long clusterId;
@@ -51,28 +51,28 @@ final class RequestRouter {
         defaultConnection.close();
         connectionsByBrokerName.values().forEach(owner -> owner.connection.close());
         connectionsByBrokerName.clear();
-        shardsByQueue.clear();
+        
     }
 
     /** Returns {@link #UNKNOWN_PARTITION} unless a broker has sent a hint for the task's queue. */
     int findPartition(EnqueueTaskRequest task) {
-        QueueShards shards = shardsByQueue.get(task.getQueue());
-        return shards == null ? UNKNOWN_PARTITION : getPartition(task, shards);
+        long shards = queueShards.findEntry(task.getQueue());
+        return shards == QueueShardTable.NO_ENTRY ? UNKNOWN_PARTITION : getPartition(task, shards);
     }
 
-    private static int getPartition(EnqueueTaskRequest task, QueueShards shards) {
+    private static int getPartition(EnqueueTaskRequest task, long shards) {
         return Partitioning.getPartition(
-                task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey(), shards.getPartitionCount());
+                task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey(), QueueShardTable.getPartitionCount(shards));
     }
 
     private @Nullable BrokerIdentity findOwner(RequestOrBuilder request) {
         if (owners.getBrokerNumbersCount() == 0 || Enqueues.countTasks(request) == 0) return null;
         EnqueueTaskRequest task = Enqueues.getFirstTask(request);
-        QueueShards shards = shardsByQueue.get(task.getQueue());
-        if (shards == null) return null;
+        long shards = queueShards.findEntry(task.getQueue());
+        if (shards == QueueShardTable.NO_ENTRY) return null;
         int partition = getPartition(task, shards);
         int brokerNumber =
-                owners.getBrokerNumbers((shards.getFirstShard() + partition) % owners.getBrokerNumbersCount());
+                owners.getBrokerNumbers((QueueShardTable.getFirstShard(shards) + partition) % owners.getBrokerNumbersCount());
         return brokerNumber == 0 ? null : owners.getBrokers(brokerNumber - 1);
     }
 
@@ -144,11 +144,7 @@ final class RequestRouter {
         @Override
         public void onFrame(ServerFrame frame) {
             if (frame.hasShardOwners()) owners = frame.getShardOwners();
-            for (int index = 0; index < frame.getQueueShardsCount(); index++) {
-                shardsByQueue.put(frame.getQueueShards(index).getQueue(), frame.getQueueShards(index));
-                if (shardsByQueue.size() > MAX_CACHED_QUEUES)
-                    shardsByQueue.remove(shardsByQueue.keySet().iterator().next());
-            }
+            for (int index = 0; index < frame.getQueueShardsCount(); index++) queueShards.addHint(frame.getQueueShards(index));
         }
     }
 

@@ -138,7 +138,7 @@ class FenceqClientTest {
         try (var broker = new LoopbackBroker();
                 var resources = ClientResources.create(1)) {
             var environment = resources.createEnvironment(
-                    ClientOptions.of(List.of(broker.getAddress())).getSecurity());
+                    ClientOptions.of(List.of(broker.getAddress())).getSecurity(), false);
             var link = new CompletableFuture<Link<ClientFrame>>();
             var listener = new LinkListener<ServerFrame>() {
                 private boolean hasReceivedBytes;

@@ -12,7 +12,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param cacheBytes cached rows that are not in use
  * @param maxPageRows the largest page of an index
  * @param maxIndexEntries index entries in memory, beyond which each index keeps only a minimal page
- * @param maxCachedQueues queue routes at the gateways
+ * @param maxCachedQueues queue routes, which all gateways of a broker share
  * @param maxPendingEnqueues unanswered enqueues at the gateways; and at the owner, the waiting and again the started ones.
  *     A shard that is being taken over may hold a quarter of those. Other requests have four times this limit, so that workers drain an overloaded broker.
  * @param maxPendingBytes the size of those enqueues, and again of the hand-outs that await their commit
@@ -44,7 +44,7 @@ public record BrokerOptions(
         checkArgument(maxPageRows >= 1, "maxPageRows=%s", maxPageRows);
     }
 
-    /** Returns these options with each limit on memory multiplied by {@code factor}. */
+    /** Returns these options with each limit on one thread's memory multiplied by {@code factor}. */
     public BrokerOptions scaleLimits(double factor) {
         return new BrokerOptions(
                 idBlockSize,
@@ -53,7 +53,7 @@ public record BrokerOptions(
                 (long) (factor * (double) cacheBytes),
                 maxPageRows,
                 (int) (factor * maxIndexEntries),
-                Math.max(1, (int) (factor * maxCachedQueues)),
+                maxCachedQueues,
                 Math.max(1, (int) (factor * maxPendingEnqueues)),
                 (long) (factor * (double) maxPendingBytes),
                 Math.max(1, (int) (factor * maxLeases)),

@@ -88,10 +88,9 @@ final class ProducerHints {
     }
 
     private void sendFurtherRoutes() {
-        List<QueueRoute> routes = directory.prefetcher.getRoutes();
-        int endIndex = Math.min(routes.size(), readAheadIndex + READ_AHEAD_QUEUES);
-        for (; readAheadIndex < endIndex; readAheadIndex++) {
-            if (principal.canReach(routes.get(readAheadIndex).name())) sendRoute(routes.get(readAheadIndex));
+        for (QueueRoute route : directory.prefetcher.listRoutes(readAheadIndex, READ_AHEAD_QUEUES)) {
+            readAheadIndex++;
+            if (principal.canReach(route.name())) sendRoute(route);
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 
-/** The SDK workers of a run, each with its own connection. */
+/** The SDK workers of a run. */
 final class WorkerPool implements Workers {
     private static final int MAX_CONNECTING_WORKERS = 250;
     /** A fault proxy takes two threads per connection, so further workers connect directly. */

@@ -1,5 +1,7 @@
 package io.fenceq.core.gateway.directory;
 
+import io.fenceq.core.environment.RoleExecutor;
+import io.fenceq.core.common.Paging;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.access.Principal;
@@ -18,19 +20,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the catalog ahead for a gateway whose clients use many queues, because each miss in its cache of routes delays
- * a request by a round trip. Only misses cause page reads, so a gateway that serves few queues reads none.
+ * Reads the catalog ahead for a broker whose clients use many queues, because each miss in its cache of routes delays
+ * a request by a round trip. Only misses cause page reads, so a broker that serves few queues reads none.
+ * It runs on the thread of the first gateway.
  *
  * <p>A scan begins at the namespace of a missed queue and wraps around, so clients of one namespace cause reads of only that one.
  */
 public final class CatalogPrefetcher {
-    private static final int MISSES_PER_PAGE = 4;
-    private static final int PAGE_SIZE = 256;
+    private static final int MISSES_PER_PAGE = 8;
+    private static final int PAGE_SIZE = Paging.MAX_PAGE_SIZE;
 
     private static final long SCAN_INTERVAL_NANOS = 60 * SECOND;
 
-    private final Router router;
-    private final QueueDirectory directory;
+    final RouteCache cache;
+private final Router router;
+    private final RoleExecutor executor;
     private final List<QueueRoute> routes = new ArrayList<>();
     private String pageToken = "";
     /** The token of the current scan's first page, or null between scans. */
@@ -40,19 +44,26 @@ public final class CatalogPrefetcher {
     private int missCount;
     private long nextPageNanos;
 
-    CatalogPrefetcher(Router router, QueueDirectory directory) {
+    CatalogPrefetcher(Router router, RoleExecutor executor) {
         this.router = router;
-        this.directory = directory;
+        this.executor = executor;
+        cache = new RouteCache(router.context.options.maxCachedQueues());
     }
 
-    /** Returns the routes that the latest scan has read so far, in its order. */
-    public List<QueueRoute> getRoutes() {
-        return routes;
+    /** Returns up to {@code maxCount} of the routes that the latest scan has read, in its order. May be called on any thread. */
+    public synchronized List<QueueRoute> listRoutes(int fromIndex, int maxCount) {
+        if (fromIndex >= routes.size()) return List.of();
+        return List.copyOf(routes.subList(fromIndex, Math.min(routes.size(), fromIndex + maxCount)));
+    }
+
+    /** May be called on any thread. */
+    void recordMiss(QueueRoute route) {
+        executor.execute(() -> readPageIfDue(route));
     }
 
     /** In a large cluster, a page has hardly any route for a gateway that gets only the enqueues of its own shards, unless the queues share a group. */
-    void recordMiss(QueueRoute route) {
-        boolean isGroupShared = route.groupId() != route.queueId();
+private void readPageIfDue(QueueRoute route) {
+boolean isGroupShared = route.groupId() != route.queueId();
         if (!router.membership.hasFullMesh() && !isGroupShared && hasLocalPartition(route)) return;
         if (++missCount < MISSES_PER_PAGE || router.context.getNanos() < nextPageNanos) return;
         missCount = 0;
@@ -79,13 +90,13 @@ public final class CatalogPrefetcher {
                 .anyMatch(owner -> owner.member().incarnation() == router.membership.getIncarnation());
     }
 
-    private void addPage(ShardResponse page, String startToken) {
+    private synchronized void addPage(ShardResponse page, String startToken) {
         if (!hasWrappedAround && pageToken.equals(startToken)) routes.clear();
         boolean hasMore = page.getHasMore() || !(hasWrappedAround || startToken.isEmpty());
         for (QueueDescriptor queue : page.getQueuesList()) {
-            QueueRoute route = directory.cacheRouteIfSpare(queue, page);
+            QueueRoute route = cache.addRouteIfSpare(QueueRoute.of(queue, router.context.layout.getShardCount(), page));
             boolean isRepeated = hasWrappedAround && queue.getName().compareTo(startToken) > 0;
-            if (route == null || isRepeated || routes.size() == router.context.options.maxCachedQueues()) {
+            if (route == null || isRepeated || routes.size() == cache.capacity) {
                 hasMore = false;
                 break;
             }

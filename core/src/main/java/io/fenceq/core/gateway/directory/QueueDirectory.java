@@ -1,5 +1,6 @@
 package io.fenceq.core.gateway.directory;
 
+import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
@@ -23,7 +24,6 @@ import io.fenceq.protocol.v1.TaskCounts;
 import io.fenceq.store.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,29 +60,30 @@ public final class QueueDirectory {
 
     private final Context context;
     private final Router router;
-    private final Map<String, QueueRoute> routesByName;
+    private final RouteCache routes;
     private final Map<String, List<Waiter>> waitersByName = new HashMap<>();
 
     /** The catalog's answer to a look-up, while its waiters run. */
     private @Nullable QueueRoute arrivingRoute;
 
-    public QueueDirectory(Context context, Router router) {
-        this.context = context;
+    /** Creates the directory of a broker's first gateway, which runs on {@code executor}. */
+    public QueueDirectory(Router router, RoleExecutor executor) {
+        this(router, new CatalogPrefetcher(router, executor));
+    }
+
+    /** Creates the directory of a further gateway, with the {@code prefetcher} of the first. */
+    public QueueDirectory(Router router, CatalogPrefetcher prefetcher) {
         this.router = router;
+        this.prefetcher = prefetcher;
+        context = router.context;
+        routes = prefetcher.cache;
         fanOutLimiter = new FanOutLimiter(context);
-        prefetcher = new CatalogPrefetcher(router, this);
-        routesByName = new LinkedHashMap<>(16, 0.75f, true) {
-            @Override
-            protected boolean removeEldestEntry(Map.Entry<String, QueueRoute> eldest) {
-                return size() > context.options.maxCachedQueues();
-            }
-        };
-        router.histories.setNewIdListener(routesByName::clear);
+        router.histories.setNewIdListener(routes::clear);
     }
 
     /** Passes on the queue's route, which may be that of a deleted queue, or fails {@code call}. */
     public void resolve(Call call, String name, Consumer<QueueRoute> onRoute) {
-        QueueRoute route = routesByName.get(name);
+        QueueRoute route = routes.findRoute(name);
         if (route != null) {
             onRoute.accept(route);
             return;
@@ -115,15 +116,7 @@ public final class QueueDirectory {
     }
 
     public @Nullable QueueRoute findCachedRoute(String name) {
-        return routesByName.get(name);
-    }
-
-    /** Returns the cached route of {@code queue}, or null if adding it would evict another. */
-    @Nullable
-    QueueRoute cacheRouteIfSpare(QueueDescriptor queue, ShardResponse page) {
-        if (routesByName.size() < context.options.maxCachedQueues())
-            routesByName.putIfAbsent(queue.getName(), createRoute(queue, page));
-        return routesByName.get(queue.getName());
+        return routes.findRoute(name);
     }
 
     /** Like {@link #resolve}, but asks the catalog even if the route is cached. */
@@ -167,8 +160,8 @@ public final class QueueDirectory {
     /** Returns the descriptor of queue {@code name} in a response of the catalog, and caches or forgets its route. */
     public Optional<QueueDescriptor> updateRoute(String name, ShardResponse response) {
         Optional<QueueDescriptor> queue = response.getQueuesList().stream().findFirst();
-        if (queue.isPresent()) routesByName.put(name, createRoute(queue.get(), response));
-        else routesByName.remove(name);
+        if (queue.isPresent()) routes.putRoute(createRoute(queue.get(), response));
+        else routes.removeRoute(name);
         return queue;
     }
 
@@ -332,7 +325,7 @@ public final class QueueDirectory {
 
     /** Only a route that was cached from the catalog's response can create partitions in a shard that has had a loss. */
     public QueueRoute toRoute(QueueDescriptor queue) {
-        QueueRoute cached = routesByName.get(queue.getName());
+        QueueRoute cached = routes.findRoute(queue.getName());
         return cached != null && cached.queueId() == queue.getQueueId()
                 ? cached
                 : createRoute(queue, ShardResponse.getDefaultInstance());

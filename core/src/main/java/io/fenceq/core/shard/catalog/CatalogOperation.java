@@ -44,7 +44,7 @@ public final class CatalogOperation extends RequestOperation {
             new NamePage.Table<>(RowKeys.QUEUE_NAME, QueueDescriptor.parser(), QueueDescriptor::getName);
 
     /** All gateways share one page in this time, so their load on the catalog does not grow with the cluster. */
-    private static final long READ_AHEAD_INTERVAL_NANOS = 10 * Context.MILLISECOND;
+    private static final long READ_AHEAD_INTERVAL_NANOS = 8 * Context.MILLISECOND;
 
     private @Nullable ChangeRow change;
     private @Nullable NamePage<QueueDescriptor> page;

@@ -1,5 +1,6 @@
 package io.fenceq.core.shard.partition;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
@@ -10,6 +11,7 @@ import java.util.Set;
 /**
  * Limits the resident partitions that one owner has in memory. Above three quarters of the limit it releases idle ones,
  * above the limit it evicts others that are not in use, oldest first, and below half of the limit it loads those again.
+ * Released partitions stay in the rest of the limit, which spares their next task the reads. See journal/peak.md.
  */
 final class PartitionBudget {
     private static final long CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
@@ -20,7 +22,11 @@ final class PartitionBudget {
     private static final int PROTECTED_FRACTION_DIVISOR = 8;
 
     private final Set<QueuePartition> partitions = new LinkedHashSet<>();
-    private final EvictedQueues evictedQueues;
+    
+/** Released partitions, oldest first. Each has one pin for being here. */
+private final ObjectLinkedOpenHashSet<QueuePartition> cachedPartitions = new ObjectLinkedOpenHashSet<>();
+
+private final EvictedQueues evictedQueues;
     private final Timers.Timer checkTimer;
     private final Timers.Timer trimTimer;
     private final int maxCount;
@@ -35,8 +41,14 @@ final class PartitionBudget {
         trimTimer = context.timers.create(() -> trimPartitions(VISITS_PER_ADDITION * excessAdditionCount));
     }
 
-    void addPartition(QueuePartition partition) {
-        partitions.add(partition);
+    /** {@code partition} has the pin of its residence. */
+void addPartition(QueuePartition partition) {
+partitions.add(partition);
+if (cachedPartitions.remove(partition)) partition.getStorage().rows.unpin(partition);
+else if (partitions.size() + cachedPartitions.size() > maxCount && !cachedPartitions.isEmpty()) {
+QueuePartition oldest = cachedPartitions.removeFirst();
+oldest.getStorage().rows.unpin(oldest);
+}
         partition.additionNumber = ++additionCount;
         if (!isNearlyFull()) return;
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
@@ -48,7 +60,21 @@ final class PartitionBudget {
         partitions.remove(partition);
     }
 
-    private boolean isNearlyFull() {
+    /** Call it for a partition that has just been released, and is still pinned. */
+void cacheIfUseful(QueuePartition partition) {
+// The partitions of a wide group are too many to fit, and have the IdlePartitionCache.
+if (!partition.exists() || partition.getPartitionCount() > 1 || partition.hasRateLimit()
+ || partitions.size() + cachedPartitions.size() >= maxCount) return;
+partition.getStorage().rows.pin(partition);
+cachedPartitions.add(partition);
+}
+
+/** Call it when {@code partition} leaves memory. */
+void forgetPartition(QueuePartition partition) {
+cachedPartitions.remove(partition);
+}
+
+private boolean isNearlyFull() {
         return partitions.size() > maxCount - maxCount / 4;
     }
 

@@ -332,7 +332,7 @@ public final class QueuePartition extends Row {
         return descriptor.getSerializedSize();
     }
 
-    /** Cached partitions would be promoted and then die, which fills the old generation. See journal/shared-group.md. */
+    /** {@link PartitionBudget} decides which partitions stay in memory. */
     @Override
     protected boolean isCacheable() {
         return false;

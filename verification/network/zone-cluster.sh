@@ -19,9 +19,18 @@ list_broker_addresses() {
 
 run_client() { "$network_tool" run "$network" 3 ${GENERATOR_CPUS:+taskset -c "$GENERATOR_CPUS"} "$@"; }
 
+# Prints the CPUs of the host $1, or nothing if it may use all.
+get_host_cpus() {
+  local cpus
+  read -ra cpus <<<"${MACHINE_CPUS:-}"
+  echo "${cpus[$1]:-${SERVER_CPUS:-}}"
+}
+
 # Starts the node $1 on the host $2, with the further arguments as its command.
 start_process() {
-  "$network_tool" run "$network" "$2" ${SERVER_CPUS:+taskset -c "$SERVER_CPUS"} "$fenceq" "${@:3}" \
+  local cpus
+  cpus=$(get_host_cpus "$2")
+  "$network_tool" run "$network" "$2" ${cpus:+taskset -c "$cpus"} "$fenceq" "${@:3}" \
     --allow-insecure-network-access >>"$data_directory/$1.log" 2>&1 &
   pid_by_node[$1]=$!
   disown

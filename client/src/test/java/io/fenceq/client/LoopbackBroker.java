@@ -1,5 +1,8 @@
 package io.fenceq.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.grpc.ServerTransportFilter;
+import io.grpc.Attributes;
 import com.google.common.net.HostAndPort;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -22,7 +25,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 final class LoopbackBroker extends FenceqGrpc.FenceqImplBase implements AutoCloseable {
     final BlockingQueue<Request> outcomes = new LinkedBlockingQueue<>();
 
-    private final Server server;
+    final AtomicInteger acceptedConnectionCount = new AtomicInteger();
+
+private final Server server;
     private final ArrayDeque<LeasedTask> readyTasks = new ArrayDeque<>();
     private final ArrayDeque<StreamObserver<ServerFrame>> credits = new ArrayDeque<>();
     private long lastTaskId;
@@ -30,6 +35,13 @@ final class LoopbackBroker extends FenceqGrpc.FenceqImplBase implements AutoClos
     LoopbackBroker() throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(this)
+.addTransportFilter(new ServerTransportFilter() {
+@Override
+public Attributes transportReady(Attributes attributes) {
+acceptedConnectionCount.incrementAndGet();
+return attributes;
+}
+})
                 .build()
                 .start();
     }

@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import io.fenceq.core.shard.partition.BrokerLeases;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.access.AuditListener;
@@ -73,7 +74,8 @@ public final class BrokerCore implements Role {
         activityHistory = new ActivityHistory(context);
         departures = new Departures(context);
         membership.addListener(previousView -> departures.recordViewChange(previousView, membership.getView()));
-        for (OwnerEnvironment environment : environments) {
+        var brokerLeases = new BrokerLeases(options.maxLeases() * environments.size());
+for (OwnerEnvironment environment : environments) {
             Context ownerContext = contexts.get(owners.size());
             var owner = new OwnerRole(
                     ownerContext,
@@ -81,7 +83,7 @@ public final class BrokerCore implements Role {
                     owners.size(),
                     environments.size(),
                     new KnownMembership(ownerContext, self.incarnation(), membership.takeSnapshot()),
-                    new Host(environment.executor()));
+                    new Host(environment.executor()), brokerLeases);
             if (!owners.isEmpty())
                 membership.addSnapshotListener(snapshot -> owner.publishSnapshot(snapshot, context.getNanos()));
             owners.add(owner);

@@ -1,5 +1,6 @@
 package io.fenceq.core;
 
+import io.fenceq.core.shard.partition.BrokerLeases;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -43,13 +44,13 @@ public final class OwnerRole implements Role {
             int threadIndex,
             int threadCount,
             KnownMembership membership,
-            OwnerHost host) {
+            OwnerHost host, BrokerLeases brokerLeases) {
         this.context = context;
         this.membership = membership;
         executor = environment.executor();
         utilizationMeter = new UtilizationMeter(environment.clock());
         pipelines = new StorePipelines(context, environment.store(), threadCount);
-        owner = new Owner(context, pipelines, membership, threadIndex, host);
+        owner = new Owner(context, pipelines, membership, threadIndex, host, brokerLeases);
         status = owner.getStatus();
     }
 

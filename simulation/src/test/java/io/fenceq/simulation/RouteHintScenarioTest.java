@@ -28,32 +28,7 @@ class RouteHintScenarioTest {
         var settings = new LocalityProbe.Settings();
         settings.producerCount = 0;
         var probe = new LocalityProbe(settings);
-        SimulatedBroker broker = probe.cluster.getBroker("broker-0");
-        List<List<String>> hints = new ArrayList<>();
-        for (int sessionId = 1; sessionId <= 100; sessionId++) {
-            LinkListener<ClientFrame> stream = broker.drawGateway().acceptClient(Principal.ANONYMOUS, new Link<>() {
-                @Override
-                public void send(ServerFrame frame) {
-                    if (frame.hasWorkerHint())
-                        hints.add(frame.getWorkerHint().getBrokersList().stream()
-                                .map(BrokerIdentity::getName)
-                                .toList());
-                }
-
-                @Override
-                public void close() {}
-            });
-            ClientFrame.Builder frame = ClientFrame.newBuilder();
-            frame.getSubscriptionBuilder()
-                    .setSessionId(sessionId)
-                    .setWorkerId("worker")
-                    .addQueues("unused.*")
-                    .getRoutingBuilder()
-                    .setSlotCount(1)
-                    .setPreferredBroker("absent");
-            broker.getNode().run(() -> stream.onFrame(frame.build()));
-        }
-        probe.scheduler.runFor(500 * MILLI);
+        List<List<String>> hints = subscribeWorkers(probe, 100, /* slotCount= */ 1, "absent");
         assertEquals(Collections.nCopies(100, List.of("broker-0")), hints);
         hints.clear();
 
@@ -65,7 +40,19 @@ class RouteHintScenarioTest {
     }
 
     @Test
-    void readsAheadFromTheMissedNamespaceAndWrapsAround() {
+void keepsTheWorkersOfALargePoolOnOneStream() {
+var settings = new LocalityProbe.Settings();
+settings.producerCount = 0;
+
+List<List<String>> smallPoolHints = subscribeWorkers(new LocalityProbe(settings), 10, /* slotCount= */ 1_000, "broker-0");
+List<List<String>> largePoolHints = subscribeWorkers(new LocalityProbe(settings), 400, /* slotCount= */ 1_000, "broker-0");
+
+assertEquals(Collections.nCopies(10, settings.brokerCount), smallPoolHints.stream().map(List::size).toList());
+assertEquals(Collections.nCopies(400, List.of()), largePoolHints);
+}
+
+@Test
+void readsAheadFromTheMissedNamespaceAndWrapsAround() {
         var settings = new LocalityProbe.Settings();
         settings.queueCount = 900;
         settings.partitionCount = 1;
@@ -106,7 +93,38 @@ class RouteHintScenarioTest {
         assertEquals(Set.copyOf(ownQueues), hintedQueues);
     }
 
-    private static LinkListener<ClientFrame> openProducerStream(
+    /** Returns the broker names of each hint that the workers get from broker-0, now and later. */
+private static List<List<String>> subscribeWorkers(LocalityProbe probe, int workerCount, int slotCount, String preferredBroker) {
+SimulatedBroker broker = probe.cluster.getBroker("broker-0");
+List<List<String>> hints = new ArrayList<>();
+        for (int sessionId = 1; sessionId <= workerCount; sessionId++) {
+            LinkListener<ClientFrame> stream = broker.drawGateway().acceptClient(Principal.ANONYMOUS, new Link<>() {
+                @Override
+                public void send(ServerFrame frame) {
+                    if (frame.hasWorkerHint())
+                        hints.add(frame.getWorkerHint().getBrokersList().stream()
+                                .map(BrokerIdentity::getName)
+                                .toList());
+                }
+
+                @Override
+                public void close() {}
+            });
+            ClientFrame.Builder frame = ClientFrame.newBuilder();
+            frame.getSubscriptionBuilder()
+                    .setSessionId(sessionId)
+                    .setWorkerId("worker")
+                    .addQueues("unused.*")
+                    .getRoutingBuilder()
+                    .setSlotCount(slotCount)
+                    .setPreferredBroker(preferredBroker);
+            broker.getNode().run(() -> stream.onFrame(frame.build()));
+        }
+        probe.scheduler.runFor(500 * MILLI);
+return hints;
+}
+
+private static LinkListener<ClientFrame> openProducerStream(
             SimulatedBroker broker, Principal principal, Collection<String> hintedQueues) {
         return broker.drawGateway().acceptClient(principal, new Link<>() {
             @Override

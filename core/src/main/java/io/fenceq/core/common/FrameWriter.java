@@ -47,6 +47,10 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private final @Nullable FieldWriter[] encodedWriters;
     private @Nullable FieldWriter fields;
     private long frameBytes;
+
+/** The size of the largest recent frame. */
+private int recentFrameBytes;
+
     private boolean hasFrame;
     private boolean isQueued;
     private boolean isUrgent;
@@ -95,14 +99,14 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     public FieldWriter appendEncoded(int fieldIndex) {
         checkState(hasFrame, "the frame of fieldIndex=%s has not been started", fieldIndex);
         FieldWriter writer = encodedWriters[fieldIndex];
-        if (writer == null) writer = encodedWriters[fieldIndex] = outbox.writerPool.acquireWriter();
+        if (writer == null) writer = encodedWriters[fieldIndex] = outbox.writerPool.acquireWriter(recentFrameBytes);
         return writer;
     }
 
     /** Like {@link #appendEncoded}, for a whole field of the frame, with its tag. */
     public FieldWriter appendField() {
         checkState(hasFrame, "the frame has not been started");
-        if (fields == null) fields = outbox.writerPool.acquireWriter();
+        if (fields == null) fields = outbox.writerPool.acquireWriter(recentFrameBytes);
         return fields;
     }
 
@@ -134,7 +138,8 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     @SuppressWarnings("unchecked") // B builds F.
     private void sendFrame() {
         long byteCount = countFrameBytes();
-        for (int index = 0; index < encodedWriters.length; index++) {
+recentFrameBytes = WriterPool.updateExpectedBytes(recentFrameBytes, (int) byteCount);
+for (int index = 0; index < encodedWriters.length; index++) {
             FieldWriter writer = encodedWriters[index];
             if (writer == null) continue;
             encodedFields.get(index).accept(frame, writer.toByteString());

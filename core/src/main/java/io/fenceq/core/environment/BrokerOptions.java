@@ -85,7 +85,7 @@ public record BrokerOptions(
                 /* maxCachedQueues= */ (int) (heapBytes / 4096),
                 /* maxPendingEnqueues= */ (int) Math.min(32_768, heapBytes / 32_768),
                 /* maxPendingBytes= */ Math.min(64 << 20, heapBytes / 32),
-                /* maxLeases= */ (int) (heapBytes / 8192),
+                /* maxLeases= */ (int) (heapBytes / 6144),
                 /* loadResolution= */ 300,
                 /* maxFullMeshSize= */ 16,
                 /* filterBytes= */ Runtime.getRuntime().maxMemory() / 8);

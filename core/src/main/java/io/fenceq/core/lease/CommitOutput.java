@@ -28,9 +28,9 @@ public final class CommitOutput implements Tenure.CommitCallback {
     private final List<Recipient> recipients = new ArrayList<>();
     private final IntArrayList endOffsets = new IntArrayList();
 
-    CommitOutput(WriterPool writerPool) {
+    CommitOutput(WriterPool writerPool, int expectedBytes) {
         this.writerPool = writerPool;
-        writer = writerPool.acquireWriter();
+        writer = writerPool.acquireWriter(expectedBytes);
     }
 
     /** {@code recipient} gets what has been written since the previous call. */

@@ -1,5 +1,6 @@
 package io.fenceq.core.lease;
 
+import io.fenceq.core.common.WriterPool;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
@@ -109,6 +110,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private long epoch;
     private long resendEpoch;
     private int nextIdOffset;
+private int expectedOutputBytes;
     private long lastSealNanos;
     private boolean isFenced;
     /** The size of the batches that await their resend, until that begins or a probe has been answered. */
@@ -250,7 +252,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     public FieldWriter beginOutput() {
         if (isFenced) return new FieldWriter();
         if (open.output == null) {
-            open.output = new CommitOutput(context.writers);
+            open.output = new CommitOutput(context.writers, expectedOutputBytes);
             afterCommit(open.output);
         }
         return open.output.writer;
@@ -367,6 +369,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private void sealBatch() {
         listener.encodeChanges(pipelines.mutations);
         open.mutations = pipelines.mutations.build();
+if (open.output != null) expectedOutputBytes = WriterPool.updateExpectedBytes(expectedOutputBytes, open.output.writer.size());
         open.shardTimeMillis = getShardTimeMillis();
         lastSealNanos = context.getNanos();
         context.metrics.increment(Counter.SHARD_COMMITS);

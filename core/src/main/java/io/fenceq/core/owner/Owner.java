@@ -1,5 +1,6 @@
 package io.fenceq.core.owner;
 
+import io.fenceq.core.shard.partition.BrokerLeases;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
@@ -87,7 +88,7 @@ public final class Owner {
     private long noticePauseEndNanos;
 
     public Owner(
-            Context context, StorePipelines pipelines, KnownMembership membership, int threadIndex, OwnerHost host) {
+            Context context, StorePipelines pipelines, KnownMembership membership, int threadIndex, OwnerHost host, BrokerLeases brokerLeases) {
         this.threadIndex = threadIndex;
         this.host = host;
         this.context = context;
@@ -95,7 +96,7 @@ public final class Owner {
         this.membership = membership;
         admissionControl = new AdmissionControl(context, pipelines::getMinLatencyNanos);
         dispatcher = new Dispatcher(context, admissionControl);
-        resources = new ShardResources(context, pipelines, dispatcher.index::updateEvictedQueue);
+        resources = new ShardResources(context, pipelines, brokerLeases, dispatcher.index::updateEvictedQueue);
         admission = new PendingRequestLimit(
                 context, "the owner", context.options.maxPendingEnqueues(), context.options.maxPendingBytes());
         outbox = new FrameWriter.Outbox(context);

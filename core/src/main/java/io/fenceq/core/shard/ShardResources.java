@@ -1,5 +1,6 @@
 package io.fenceq.core.shard;
 
+import io.fenceq.core.shard.partition.BrokerLeases;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fenceq.core.common.Context;
@@ -39,11 +40,11 @@ public final class ShardResources {
     public long lastReadAheadTurnNanos;
 
     /** {@code evictionListener} receives each queue whose {@link EvictedQueue#hasDispatchableTasks} may have changed. */
-    public ShardResources(Context context, StorePipelines pipelines, Consumer<EvictedQueue> evictionListener) {
+    public ShardResources(Context context, StorePipelines pipelines, BrokerLeases brokerLeases, Consumer<EvictedQueue> evictionListener) {
         this.context = context;
         this.pipelines = pipelines;
         permitPools = new PermitPools(context);
-        partitions = new PartitionResources(context, permitPools, evictionListener);
+        partitions = new PartitionResources(context, brokerLeases, permitPools, evictionListener);
         storage = new RowResources(context.options);
     }
 
@@ -55,6 +56,6 @@ public final class ShardResources {
 
     /** Returns the number of leased tasks, in which one with a long history counts several times. */
     public int getLeaseCount() {
-        return partitions.leaseBudget.getTotalWeight();
+        return partitions.leaseBudget.getOwnWeight();
     }
 }

@@ -95,7 +95,7 @@ public final class TaskDeadlines {
             task.leasedKey = key;
             storage.rows.pin(key);
         }
-        task.leaseWeight = 1 + task.getRecordKibibytes();
+        task.leaseWeight = 1 + task.getRecordKibibytes() + task.getLeasedBodyKibibytes();
         leaseBudget.addLease(task.record.queueId, task.leaseWeight);
         wakeBy(task.record.deadlineMillis);
     }

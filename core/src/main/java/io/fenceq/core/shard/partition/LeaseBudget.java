@@ -12,7 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Divides an owner's memory for leased tasks among queues. A lease weighs 1, and 1 more per KiB of keys and history.
+ * Divides a broker's memory for leased tasks among queues. A lease weighs 1, and 1 more per KiB that it keeps in memory.
  *
  * <p>Any queue may use the first three quarters. Over the last quarter, the weight that one queue may hold falls
  * geometrically from a quarter of the budget to 1. A lease cannot be taken back, so a fixed reserve or a share of the
@@ -22,14 +22,20 @@ import java.util.List;
 public final class LeaseBudget {
     private static final long CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
 
-    private final Long2IntOpenHashMap weightByQueueId = new Long2IntOpenHashMap();
+    /** The other owners learn of a change once it exceeds this fraction of the budget, so that few leases write shared memory. */
+private static final int UNPUBLISHED_WEIGHT_DIVISOR = 4096;
+
+private final BrokerLeases brokerLeases;
+private final Long2IntOpenHashMap weightByQueueId = new Long2IntOpenHashMap();
     private final SetMultimap<Long, QueuePartition> waitingPartitionsByQueueId = LinkedHashMultimap.create();
     private final Timers.Timer checkTimer;
     private final int maxWeight;
-    private int totalWeight;
+    private int ownWeight;
+private int unpublishedWeight;
 
-    LeaseBudget(Context context) {
-        maxWeight = context.options.maxLeases();
+    LeaseBudget(Context context, BrokerLeases brokerLeases) {
+this.brokerLeases = brokerLeases;
+maxWeight = brokerLeases.maxWeight;
         checkTimer = context.timers.create(this::resumePartitions);
     }
 
@@ -47,30 +53,29 @@ public final class LeaseBudget {
 
     /** Returns whether a further lease of an earlier tenure fits into memory. These leave half of the budget to new leases. */
     public boolean canHoldInheritedLease() {
-        return totalWeight <= maxWeight / 2;
+        return getBrokerWeight() <= maxWeight / 2;
     }
 
     /** New leases exceed the budget, because every queue gets one. */
     public boolean canHoldNewLease() {
-        return totalWeight <= maxWeight + maxWeight / 8;
+        return getBrokerWeight() <= maxWeight + maxWeight / 8;
     }
 
     /** An expired lease stays in memory only until its task has changed its state. */
     public boolean canHoldExpiredLease() {
-        return totalWeight <= maxWeight + maxWeight / 4;
+        return getBrokerWeight() <= maxWeight + maxWeight / 4;
     }
 
-    public int getTotalWeight() {
-        return totalWeight;
-    }
+    /** Returns the weight of this owner's leases. */
+public int getOwnWeight() { return ownWeight; }
 
     public void addLease(long queueId, int weight) {
-        totalWeight += weight;
+        addWeight(weight);
         weightByQueueId.addTo(queueId, weight);
     }
 
     public void removeLease(long queueId, int weight) {
-        totalWeight -= weight;
+        addWeight(-weight);
         int queueWeight = weightByQueueId.addTo(queueId, -weight) - weight;
         checkState(queueWeight >= 0, "queueId=%s has leaseWeight=%s", queueId, queueWeight);
         if (queueWeight == 0) weightByQueueId.remove(queueId);
@@ -83,9 +88,21 @@ public final class LeaseBudget {
         partition.readyTasks.notifyListener();
     }
 
-    private boolean hasCapacity(long queueId) {
+    private void addWeight(int delta) {
+ownWeight += delta;
+unpublishedWeight += delta;
+if (Math.abs(unpublishedWeight) <= maxWeight / UNPUBLISHED_WEIGHT_DIVISOR) return;
+brokerLeases.weight.addAndGet(unpublishedWeight);
+unpublishedWeight = 0;
+}
+
+private int getBrokerWeight() {
+return brokerLeases.weight.get() + unpublishedWeight;
+}
+
+private boolean hasCapacity(long queueId) {
         double reserve = maxWeight / 4.0;
-        double freeWeight = maxWeight - totalWeight;
+        double freeWeight = maxWeight - getBrokerWeight();
         if (freeWeight > reserve) return true;
         return weightByQueueId.get(queueId) < Math.max(1, StrictMath.pow(reserve, Math.max(0, freeWeight) / reserve));
     }

@@ -17,11 +17,11 @@ public final class PartitionResources {
 
     final long maxIdlePartitionBytes;
 
-    public PartitionResources(Context context, PermitPools permitPools, Consumer<EvictedQueue> evictionListener) {
+    public PartitionResources(Context context, BrokerLeases brokerLeases, PermitPools permitPools, Consumer<EvictedQueue> evictionListener) {
         evictedQueues = new EvictedQueues(context, evictionListener);
         partitionBudget = new PartitionBudget(context, evictedQueues);
         this.permitPools = permitPools;
-        leaseBudget = new LeaseBudget(context);
+        leaseBudget = new LeaseBudget(context, brokerLeases);
         maxIdlePartitionBytes = context.options.cacheBytes() / 2;
     }
 }

@@ -262,7 +262,12 @@ public final class TaskRow extends DigestRow {
                 && record.bodyBytes > CombinedTasks.MAX_BODY_BYTES) body = null;
     }
 
-    /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
+    /** Returns the size of the body that a lease keeps in memory, rounded down. */
+public int getLeasedBodyKibibytes() {
+return record.bodyBytes > CombinedTasks.MAX_BODY_BYTES ? 0 : record.bodyBytes >> 10;
+}
+
+/** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
     public int getRecordKibibytes() {
         int charCount = record.taskKey.length
                 + record.orderingKey.length

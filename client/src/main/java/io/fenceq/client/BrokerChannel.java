@@ -1,7 +1,7 @@
 package io.fenceq.client;
 
-import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.LinkListener;
+import io.fenceq.protocol.v1.ServerFrame;
 import io.grpc.ManagedChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,8 @@ final class BrokerChannel {
     private boolean isRetired;
 
     /** {@code channelFactory} gets the action to run whenever bytes arrive. */
-    BrokerChannel(ClientEnvironment environment, Function<Runnable, ManagedChannel> channelFactory, Runnable onRetired) {
+    BrokerChannel(
+            ClientEnvironment environment, Function<Runnable, ManagedChannel> channelFactory, Runnable onRetired) {
         this.environment = environment;
         this.onRetired = onRetired;
         grpcChannel = channelFactory.apply(this::notifyBytesReceived);
@@ -51,6 +52,7 @@ final class BrokerChannel {
     }
 
     private void notifyBytesReceived() {
-        for (int index = 0; index < listeners.size(); index++) listeners.get(index).onBytesReceived();
+        for (int index = 0; index < listeners.size(); index++)
+            listeners.get(index).onBytesReceived();
     }
 }

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The settings of a {@link FenceqClient}. Immutable. */
 public final class ClientOptions {
     /** A broker allows 1,000 calls per connection, and a worker can have several. */
-private static final int MAX_WORKERS_PER_CONNECTION = 100;
+    private static final int MAX_WORKERS_PER_CONNECTION = 100;
 
-private final List<String> addresses;
+    private final List<String> addresses;
     private @Nullable String preferredAddress;
     private @Nullable ClientResources resources;
     private ClientSecurity security = ClientSecurity.NONE;
@@ -22,7 +22,7 @@ private final List<String> addresses;
     private int maxPendingCalls = 100_000;
     private long maxPendingBytes = 64L << 20;
     private boolean usesDirectRouting = true;
-private int workersPerConnection = 1;
+    private int workersPerConnection = 1;
 
     private ClientOptions(List<String> addresses) {
         this.addresses = addresses;
@@ -63,12 +63,16 @@ private int workersPerConnection = 1;
      * Lets this many consecutively started workers share an event loop and their connections, from 1 to 100. Default 1. With
      * thousands of workers, fewer connections shorten a failover.
      */
-public ClientOptions withWorkersPerConnection(int workerCount) {
-checkArgument(workerCount >= 1 && workerCount <= MAX_WORKERS_PER_CONNECTION, "workerCount must be 1 to %s: %s", MAX_WORKERS_PER_CONNECTION, workerCount);
-return copyWith(copy -> copy.workersPerConnection = workerCount);
-}
+    public ClientOptions withWorkersPerConnection(int workerCount) {
+        checkArgument(
+                workerCount >= 1 && workerCount <= MAX_WORKERS_PER_CONNECTION,
+                "workerCount must be 1 to %s: %s",
+                MAX_WORKERS_PER_CONNECTION,
+                workerCount);
+        return copyWith(copy -> copy.workersPerConnection = workerCount);
+    }
 
-/** Uses shared threads, which the caller closes after the client. By default a client has its own. */
+    /** Uses shared threads, which the caller closes after the client. By default a client has its own. */
     public ClientOptions withResources(ClientResources resources) {
         return copyWith(copy -> copy.resources = resources);
     }
@@ -119,10 +123,10 @@ return copyWith(copy -> copy.workersPerConnection = workerCount);
     }
 
     int getWorkersPerConnection() {
-return workersPerConnection;
-}
+        return workersPerConnection;
+    }
 
-boolean allowsHint(BrokerIdentity broker) {
+    boolean allowsHint(BrokerIdentity broker) {
         return !security.exposesToken() || addresses.contains(broker.getAddress());
     }
 
@@ -147,8 +151,8 @@ boolean allowsHint(BrokerIdentity broker) {
         copy.maxPendingCalls = maxPendingCalls;
         copy.maxPendingBytes = maxPendingBytes;
         copy.usesDirectRouting = usesDirectRouting;
-copy.workersPerConnection = workersPerConnection;
-change.accept(copy);
+        copy.workersPerConnection = workersPerConnection;
+        change.accept(copy);
         return copy;
     }
 }

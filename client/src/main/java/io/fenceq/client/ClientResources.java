@@ -67,7 +67,11 @@ public final class ClientResources implements AutoCloseable {
 
     ClientEnvironment createEnvironment(ClientSecurity security, boolean sharesConnections) {
         return new EventLoopEnvironment(
-                eventLoops.next(), resolverExecutor, new SplittableRandom(random.nextLong()), security, sharesConnections);
+                eventLoops.next(),
+                resolverExecutor,
+                new SplittableRandom(random.nextLong()),
+                security,
+                sharesConnections);
     }
 
     Executor getHandlerExecutor() {

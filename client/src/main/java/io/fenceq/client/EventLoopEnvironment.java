@@ -1,14 +1,12 @@
 package io.fenceq.client;
 
-import io.grpc.ManagedChannel;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.InternalNettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -17,6 +15,8 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -32,15 +32,19 @@ final class EventLoopEnvironment implements ClientEnvironment {
     private final Executor resolverExecutor;
     private final RandomGenerator random;
     private final ClientSecurity security;
-private final boolean sharesConnections;
+    private final boolean sharesConnections;
 
-/** The connections that take further streams. */
-private final Map<String, BrokerChannel> channelsByAddress = new HashMap<>();
+    /** The connections that take further streams. */
+    private final Map<String, BrokerChannel> channelsByAddress = new HashMap<>();
 
     EventLoopEnvironment(
-            EventLoop eventLoop, Executor resolverExecutor, RandomGenerator random, ClientSecurity security, boolean sharesConnections) {
-this.security = security;
-this.sharesConnections = sharesConnections;
+            EventLoop eventLoop,
+            Executor resolverExecutor,
+            RandomGenerator random,
+            ClientSecurity security,
+            boolean sharesConnections) {
+        this.security = security;
+        this.sharesConnections = sharesConnections;
         this.eventLoop = eventLoop;
         this.resolverExecutor = resolverExecutor;
         this.random = random;
@@ -107,15 +111,18 @@ this.sharesConnections = sharesConnections;
 
     private Link<ClientFrame> openLink(String address, LinkListener<ServerFrame> listener) {
         BrokerChannel channel = channelsByAddress.get(address);
-if (channel == null) {
-channel = new BrokerChannel(this, onBytesReceived -> createChannel(address, onBytesReceived), () -> channelsByAddress.remove(address));
-if (sharesConnections) channelsByAddress.put(address, channel);
-}
-return GrpcLink.open(channel, security.createMetadata(), listener);
-}
+        if (channel == null) {
+            channel = new BrokerChannel(
+                    this,
+                    onBytesReceived -> createChannel(address, onBytesReceived),
+                    () -> channelsByAddress.remove(address));
+            if (sharesConnections) channelsByAddress.put(address, channel);
+        }
+        return GrpcLink.open(channel, security.createMetadata(), listener);
+    }
 
-/** A channel ends with its connection: BrokerConnection decides when and where to reconnect, not gRPC. */
-private ManagedChannel createChannel(String address, Runnable onBytesReceived) {
+    /** A channel ends with its connection: BrokerConnection decides when and where to reconnect, not gRPC. */
+    private ManagedChannel createChannel(String address, Runnable onBytesReceived) {
         NettyChannelBuilder builder = security.configureChannel(createChannelBuilder(address))
                 .eventLoopGroup(eventLoop)
                 .channelFactory(() -> createSocket(onBytesReceived))

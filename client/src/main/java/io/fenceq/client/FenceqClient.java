@@ -36,14 +36,15 @@ public final class FenceqClient implements AutoCloseable {
     private final Set<Worker> workers = ConcurrentHashMap.newKeySet();
     private final Object closeLock = new Object();
     private @Nullable ClientEnvironment workerEnvironment;
-private long startedWorkerCount;
-private boolean isClosed;
+    private long startedWorkerCount;
+    private boolean isClosed;
 
     private FenceqClient(ClientOptions options) {
         this.options = options;
         this.resources = Objects.requireNonNullElseGet(options.getResources(), () -> ClientResources.create(1));
-        ClientEnvironment environment = resources.createEnvironment(options.getSecurity(), /* sharesConnections= */ false);
-this.producer = new Producer(environment, options);
+        ClientEnvironment environment =
+                resources.createEnvironment(options.getSecurity(), /* sharesConnections= */ false);
+        this.producer = new Producer(environment, options);
         this.inbox = new CallInbox(environment);
     }
 
@@ -178,9 +179,10 @@ this.producer = new Producer(environment, options);
             List<String> queues, WorkerOptions workerOptions, AsyncTaskHandler handler) {
         checkState(!isClosed, "the client is closed");
         int groupSize = options.getWorkersPerConnection();
-if (startedWorkerCount++ % groupSize == 0) workerEnvironment = resources.createEnvironment(options.getSecurity(), groupSize > 1);
-ClientEnvironment environment = requireNonNull(workerEnvironment);
-var session = new WorkerSession(environment, options, queues, workerOptions, handler);
+        if (startedWorkerCount++ % groupSize == 0)
+            workerEnvironment = resources.createEnvironment(options.getSecurity(), groupSize > 1);
+        ClientEnvironment environment = requireNonNull(workerEnvironment);
+        var session = new WorkerSession(environment, options, queues, workerOptions, handler);
         var worker = new Worker(environment, session);
         workers.add(worker);
         var unused = session.whenTerminated().whenComplete((result, refusal) -> workers.remove(worker));

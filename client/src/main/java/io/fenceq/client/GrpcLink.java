@@ -11,7 +11,6 @@ import io.fenceq.protocol.v1.Problem;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
@@ -24,14 +23,12 @@ import org.slf4j.LoggerFactory;
 final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<ClientFrame> {
     private static final Logger logger = LoggerFactory.getLogger(GrpcLink.class);
 
-    
-
     /** Beyond this, requests wait in their connection, where they can still expire unsent. */
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private final BrokerChannel channel;
     private final ClientCall<ClientFrame, ServerFrame> call;
-    
+
     private final LinkListener<ServerFrame> listener;
     private boolean wasAccepted;
     private boolean isClosed;
@@ -40,16 +37,13 @@ final class GrpcLink extends ClientCall.Listener<ServerFrame> implements Link<Cl
         this.channel = channel;
         this.call = channel.grpcChannel.newCall(
                 FenceqGrpc.getOpenStreamMethod(), CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
-        
+
         this.listener = listener;
     }
 
-    static GrpcLink open(
-            BrokerChannel channel,
-            Metadata headers,
-            LinkListener<ServerFrame> listener) {
+    static GrpcLink open(BrokerChannel channel, Metadata headers, LinkListener<ServerFrame> listener) {
         var link = new GrpcLink(channel, listener);
-channel.addStream(listener);
+        channel.addStream(listener);
         link.call.start(link, headers);
         link.call.request(Integer.MAX_VALUE);
         return link;
@@ -81,8 +75,8 @@ channel.addStream(listener);
     @Override
     public void onMessage(ServerFrame frame) {
         wasAccepted = true;
-// Behind a load balancer, only a new connection can reach another broker.
-if (frame.getGoAway() || frame.getSlow()) channel.retire();
+        // Behind a load balancer, only a new connection can reach another broker.
+        if (frame.getGoAway() || frame.getSlow()) channel.retire();
         if (!isClosed) listener.onFrame(frame);
     }
 

@@ -5,7 +5,6 @@ import io.fenceq.protocol.Partitioning;
 import io.fenceq.protocol.v1.BrokerIdentity;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
-import io.fenceq.protocol.v1.QueueShards;
 import io.fenceq.protocol.v1.RequestOrBuilder;
 import io.fenceq.protocol.v1.ServerFrame;
 import io.fenceq.protocol.v1.ShardOwners;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class RequestRouter {
     static final int UNKNOWN_PARTITION = -1;
     static final long IDLE_TIMEOUT_MILLIS = 60_000;
-
-    
 
     private final ClientEnvironment environment;
     private final ClientOptions options;
@@ -51,7 +48,6 @@ final class RequestRouter {
         defaultConnection.close();
         connectionsByBrokerName.values().forEach(owner -> owner.connection.close());
         connectionsByBrokerName.clear();
-        
     }
 
     /** Returns {@link #UNKNOWN_PARTITION} unless a broker has sent a hint for the task's queue. */
@@ -62,7 +58,8 @@ final class RequestRouter {
 
     private static int getPartition(EnqueueTaskRequest task, long shards) {
         return Partitioning.getPartition(
-                task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey(), QueueShardTable.getPartitionCount(shards));
+                task.hasOrderingKey() ? task.getOrderingKey() : task.getTaskKey(),
+                QueueShardTable.getPartitionCount(shards));
     }
 
     private @Nullable BrokerIdentity findOwner(RequestOrBuilder request) {
@@ -71,8 +68,8 @@ final class RequestRouter {
         long shards = queueShards.findEntry(task.getQueue());
         if (shards == QueueShardTable.NO_ENTRY) return null;
         int partition = getPartition(task, shards);
-        int brokerNumber =
-                owners.getBrokerNumbers((QueueShardTable.getFirstShard(shards) + partition) % owners.getBrokerNumbersCount());
+        int brokerNumber = owners.getBrokerNumbers(
+                (QueueShardTable.getFirstShard(shards) + partition) % owners.getBrokerNumbersCount());
         return brokerNumber == 0 ? null : owners.getBrokers(brokerNumber - 1);
     }
 
@@ -144,7 +141,8 @@ final class RequestRouter {
         @Override
         public void onFrame(ServerFrame frame) {
             if (frame.hasShardOwners()) owners = frame.getShardOwners();
-            for (int index = 0; index < frame.getQueueShardsCount(); index++) queueShards.addHint(frame.getQueueShards(index));
+            for (int index = 0; index < frame.getQueueShardsCount(); index++)
+                queueShards.addHint(frame.getQueueShards(index));
         }
     }
 

@@ -49,25 +49,31 @@ class FenceqClientTest {
     }
 
     @Test
-void sharesAConnectionAmongWorkersAndKeepsItWhenOneStops() throws Exception {
-try (var broker = new LoopbackBroker();
-var client = FenceqClient.connect(ClientOptions.of(List.of(broker.getAddress())).withWorkersPerConnection(3))) {
-var payload = new CompletableFuture<String>();
-List<Worker> workers = IntStream.range(0, 5).mapToObj(index -> client.startWorker("payments", WorkerOptions.getDefaults(), task -> payload.complete(task.payload().toStringUtf8()))).toList();
-for (Worker worker : workers) worker.whenConnected().get();
-assertEquals(2, broker.acceptedConnectionCount.get());
+    void sharesAConnectionAmongWorkersAndKeepsItWhenOneStops() throws Exception {
+        try (var broker = new LoopbackBroker();
+                var client = FenceqClient.connect(
+                        ClientOptions.of(List.of(broker.getAddress())).withWorkersPerConnection(3))) {
+            var payload = new CompletableFuture<String>();
+            List<Worker> workers = IntStream.range(0, 5)
+                    .mapToObj(index -> client.startWorker(
+                            "payments",
+                            WorkerOptions.getDefaults(),
+                            task -> payload.complete(task.payload().toStringUtf8())))
+                    .toList();
+            for (Worker worker : workers) worker.whenConnected().get();
+            assertEquals(2, broker.acceptedConnectionCount.get());
 
-for (Worker worker : workers.subList(0, 4)) worker.shutdown().get();
-client.enqueueTask("payments", TaskRequest.of("capture-81", "12.50 EUR"));
+            for (Worker worker : workers.subList(0, 4)) worker.shutdown().get();
+            client.enqueueTask("payments", TaskRequest.of("capture-81", "12.50 EUR"));
 
-assertEquals("12.50 EUR", payload.get());
-// The producer has opened the only further connection.
-assertEquals(3, broker.acceptedConnectionCount.get());
-}
-}
+            assertEquals("12.50 EUR", payload.get());
+            // The producer has opened the only further connection.
+            assertEquals(3, broker.acceptedConnectionCount.get());
+        }
+    }
 
-@Test
-void interruptsBlockingHandlerAtAttemptTimeout() throws Exception {
+    @Test
+    void interruptsBlockingHandlerAtAttemptTimeout() throws Exception {
         try (var broker = new LoopbackBroker();
                 var client = FenceqClient.connect(broker.getAddress())) {
             var options = WorkerOptions.getDefaults().withAttemptTimeout(Duration.ofMillis(50));

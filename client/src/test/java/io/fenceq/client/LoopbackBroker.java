@@ -1,8 +1,5 @@
 package io.fenceq.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.grpc.ServerTransportFilter;
-import io.grpc.Attributes;
 import com.google.common.net.HostAndPort;
 import io.fenceq.protocol.v1.ClientFrame;
 import io.fenceq.protocol.v1.EnqueueTaskRequest;
@@ -10,7 +7,9 @@ import io.fenceq.protocol.v1.FenceqGrpc;
 import io.fenceq.protocol.v1.LeasedTask;
 import io.fenceq.protocol.v1.Request;
 import io.fenceq.protocol.v1.ServerFrame;
+import io.grpc.Attributes;
 import io.grpc.Server;
+import io.grpc.ServerTransportFilter;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A gRPC server that accepts every request, and pushes each enqueued task once to a stream that has a credit. */
 final class LoopbackBroker extends FenceqGrpc.FenceqImplBase implements AutoCloseable {
@@ -27,7 +27,7 @@ final class LoopbackBroker extends FenceqGrpc.FenceqImplBase implements AutoClos
 
     final AtomicInteger acceptedConnectionCount = new AtomicInteger();
 
-private final Server server;
+    private final Server server;
     private final ArrayDeque<LeasedTask> readyTasks = new ArrayDeque<>();
     private final ArrayDeque<StreamObserver<ServerFrame>> credits = new ArrayDeque<>();
     private long lastTaskId;
@@ -35,13 +35,13 @@ private final Server server;
     LoopbackBroker() throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(this)
-.addTransportFilter(new ServerTransportFilter() {
-@Override
-public Attributes transportReady(Attributes attributes) {
-acceptedConnectionCount.incrementAndGet();
-return attributes;
-}
-})
+                .addTransportFilter(new ServerTransportFilter() {
+                    @Override
+                    public Attributes transportReady(Attributes attributes) {
+                        acceptedConnectionCount.incrementAndGet();
+                        return attributes;
+                    }
+                })
                 .build()
                 .start();
     }

@@ -17,7 +17,8 @@ class QueueShardTableTest {
         int foundCount = 0;
         for (int index = 0; index < queueCount; index++) {
             long entry = table.findEntry("merchant." + index);
-            if (QueueShardTable.getFirstShard(entry) == index % 8192 && QueueShardTable.getPartitionCount(entry) == 1 + index % 7) foundCount++;
+            if (QueueShardTable.getFirstShard(entry) == index % 8192
+                    && QueueShardTable.getPartitionCount(entry) == 1 + index % 7) foundCount++;
         }
 
         assertTrue(foundCount >= queueCount * 0.99, "foundCount=" + foundCount);
@@ -36,6 +37,10 @@ class QueueShardTableTest {
     }
 
     private void addHint(String queue, int firstShard, int partitionCount) {
-        table.addHint(QueueShards.newBuilder().setQueue(queue).setFirstShard(firstShard).setPartitionCount(partitionCount).build());
+        table.addHint(QueueShards.newBuilder()
+                .setQueue(queue)
+                .setFirstShard(firstShard)
+                .setPartitionCount(partitionCount)
+                .build());
     }
 }

@@ -1,6 +1,5 @@
 package io.fenceq.core;
 
-import io.fenceq.core.shard.partition.BrokerLeases;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.access.AuditListener;
@@ -24,6 +23,7 @@ import io.fenceq.core.owner.OwnerHost;
 import io.fenceq.core.owner.OwnerStatus;
 import io.fenceq.core.proto.DescribeOwner;
 import io.fenceq.core.proto.OwnerReport;
+import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.protocol.v1.Backlog;
 import io.fenceq.protocol.v1.StoreReplica;
 import io.fenceq.protocol.v1.StoreReplicaSet;
@@ -75,7 +75,7 @@ public final class BrokerCore implements Role {
         departures = new Departures(context);
         membership.addListener(previousView -> departures.recordViewChange(previousView, membership.getView()));
         var brokerLeases = new BrokerLeases(options.maxLeases() * environments.size());
-for (OwnerEnvironment environment : environments) {
+        for (OwnerEnvironment environment : environments) {
             Context ownerContext = contexts.get(owners.size());
             var owner = new OwnerRole(
                     ownerContext,
@@ -83,7 +83,8 @@ for (OwnerEnvironment environment : environments) {
                     owners.size(),
                     environments.size(),
                     new KnownMembership(ownerContext, self.incarnation(), membership.takeSnapshot()),
-                    new Host(environment.executor()), brokerLeases);
+                    new Host(environment.executor()),
+                    brokerLeases);
             if (!owners.isEmpty())
                 membership.addSnapshotListener(snapshot -> owner.publishSnapshot(snapshot, context.getNanos()));
             owners.add(owner);

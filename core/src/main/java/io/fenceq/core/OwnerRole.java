@@ -1,6 +1,5 @@
 package io.fenceq.core;
 
-import io.fenceq.core.shard.partition.BrokerLeases;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import io.fenceq.core.owner.OwnerHost;
 import io.fenceq.core.owner.OwnerStatus;
 import io.fenceq.core.proto.GatewayFrame;
 import io.fenceq.core.proto.OwnerFrame;
+import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,7 +44,8 @@ public final class OwnerRole implements Role {
             int threadIndex,
             int threadCount,
             KnownMembership membership,
-            OwnerHost host, BrokerLeases brokerLeases) {
+            OwnerHost host,
+            BrokerLeases brokerLeases) {
         this.context = context;
         this.membership = membership;
         executor = environment.executor();

@@ -60,17 +60,20 @@ class OwnerMemoryScenarioTest {
     }
 
     @Test
-void letsOneQueueUseTheLeaseLimitsOfAllThreads() {
-var scenario = new Scenario(6, 24);
-SimulatedBroker broker = scenario.cluster.getBrokers().stream().filter(candidate -> candidate.getCore().getOwners().size() > 1).findFirst().orElseThrow();
-killOtherBrokers(scenario, broker);
-int taskCount = 5 * scenario.cluster.getTopology().options().maxLeases() / 4;
-scenario.createQueueWithTasks("slow", taskCount);
+    void letsOneQueueUseTheLeaseLimitsOfAllThreads() {
+        var scenario = new Scenario(6, 24);
+        SimulatedBroker broker = scenario.cluster.getBrokers().stream()
+                .filter(candidate -> candidate.getCore().getOwners().size() > 1)
+                .findFirst()
+                .orElseThrow();
+        killOtherBrokers(scenario, broker);
+        int taskCount = 5 * scenario.cluster.getTopology().options().maxLeases() / 4;
+        scenario.createQueueWithTasks("slow", taskCount);
 
-assertEquals(taskCount, leaseAllTasks(scenario, broker, "slow").size());
-}
+        assertEquals(taskCount, leaseAllTasks(scenario, broker, "slow").size());
+    }
 
-/** The survivor holds only a third of these leases in memory. */
+    /** The survivor holds only a third of these leases in memory. */
     @Test
     void expiresAndExtendsLeasesBeyondTheLimit() {
         var scenario = new Scenario(8, 32);

@@ -40,19 +40,23 @@ class RouteHintScenarioTest {
     }
 
     @Test
-void keepsTheWorkersOfALargePoolOnOneStream() {
-var settings = new LocalityProbe.Settings();
-settings.producerCount = 0;
+    void keepsTheWorkersOfALargePoolOnOneStream() {
+        var settings = new LocalityProbe.Settings();
+        settings.producerCount = 0;
 
-List<List<String>> smallPoolHints = subscribeWorkers(new LocalityProbe(settings), 10, /* slotCount= */ 1_000, "broker-0");
-List<List<String>> largePoolHints = subscribeWorkers(new LocalityProbe(settings), 400, /* slotCount= */ 1_000, "broker-0");
+        List<List<String>> smallPoolHints =
+                subscribeWorkers(new LocalityProbe(settings), 10, /* slotCount= */ 1_000, "broker-0");
+        List<List<String>> largePoolHints =
+                subscribeWorkers(new LocalityProbe(settings), 400, /* slotCount= */ 1_000, "broker-0");
 
-assertEquals(Collections.nCopies(10, settings.brokerCount), smallPoolHints.stream().map(List::size).toList());
-assertEquals(Collections.nCopies(400, List.of()), largePoolHints);
-}
+        assertEquals(
+                Collections.nCopies(10, settings.brokerCount),
+                smallPoolHints.stream().map(List::size).toList());
+        assertEquals(Collections.nCopies(400, List.of()), largePoolHints);
+    }
 
-@Test
-void readsAheadFromTheMissedNamespaceAndWrapsAround() {
+    @Test
+    void readsAheadFromTheMissedNamespaceAndWrapsAround() {
         var settings = new LocalityProbe.Settings();
         settings.queueCount = 900;
         settings.partitionCount = 1;
@@ -94,9 +98,10 @@ void readsAheadFromTheMissedNamespaceAndWrapsAround() {
     }
 
     /** Returns the broker names of each hint that the workers get from broker-0, now and later. */
-private static List<List<String>> subscribeWorkers(LocalityProbe probe, int workerCount, int slotCount, String preferredBroker) {
-SimulatedBroker broker = probe.cluster.getBroker("broker-0");
-List<List<String>> hints = new ArrayList<>();
+    private static List<List<String>> subscribeWorkers(
+            LocalityProbe probe, int workerCount, int slotCount, String preferredBroker) {
+        SimulatedBroker broker = probe.cluster.getBroker("broker-0");
+        List<List<String>> hints = new ArrayList<>();
         for (int sessionId = 1; sessionId <= workerCount; sessionId++) {
             LinkListener<ClientFrame> stream = broker.drawGateway().acceptClient(Principal.ANONYMOUS, new Link<>() {
                 @Override
@@ -121,10 +126,10 @@ List<List<String>> hints = new ArrayList<>();
             broker.getNode().run(() -> stream.onFrame(frame.build()));
         }
         probe.scheduler.runFor(500 * MILLI);
-return hints;
-}
+        return hints;
+    }
 
-private static LinkListener<ClientFrame> openProducerStream(
+    private static LinkListener<ClientFrame> openProducerStream(
             SimulatedBroker broker, Principal principal, Collection<String> hintedQueues) {
         return broker.drawGateway().acceptClient(principal, new Link<>() {
             @Override

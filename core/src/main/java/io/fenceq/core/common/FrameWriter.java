@@ -48,8 +48,8 @@ public final class FrameWriter<F extends Message, B extends Message.Builder> {
     private @Nullable FieldWriter fields;
     private long frameBytes;
 
-/** The size of the largest recent frame. */
-private int recentFrameBytes;
+    /** The size of the largest recent frame. */
+    private int recentFrameBytes;
 
     private boolean hasFrame;
     private boolean isQueued;
@@ -138,8 +138,8 @@ private int recentFrameBytes;
     @SuppressWarnings("unchecked") // B builds F.
     private void sendFrame() {
         long byteCount = countFrameBytes();
-recentFrameBytes = WriterPool.updateExpectedBytes(recentFrameBytes, (int) byteCount);
-for (int index = 0; index < encodedWriters.length; index++) {
+        recentFrameBytes = WriterPool.updateExpectedBytes(recentFrameBytes, (int) byteCount);
+        for (int index = 0; index < encodedWriters.length; index++) {
             FieldWriter writer = encodedWriters[index];
             if (writer == null) continue;
             encodedFields.get(index).accept(frame, writer.toByteString());

@@ -22,11 +22,11 @@ public final class WriterPool {
     private final SizeClass large = new SizeClass();
 
     /** Returns the next {@code expectedBytes} of a caller whose last message had {@code byteCount}: a slowly falling maximum. */
-public static int updateExpectedBytes(int expectedBytes, int byteCount) {
-return Math.max(byteCount, expectedBytes - expectedBytes / 16);
-}
+    public static int updateExpectedBytes(int expectedBytes, int byteCount) {
+        return Math.max(byteCount, expectedBytes - expectedBytes / 16);
+    }
 
-/** Returns an empty writer. {@code expectedBytes} only selects its buffer. */
+    /** Returns an empty writer. {@code expectedBytes} only selects its buffer. */
     public FieldWriter acquireWriter(int expectedBytes) {
         // A buffer is up to twice as large as its content.
         SizeClass sizeClass = 2 * expectedBytes > MAX_SMALL_BYTES ? large : small;
@@ -47,10 +47,10 @@ return Math.max(byteCount, expectedBytes - expectedBytes / 16);
 
     public void releaseWriter(FieldWriter writer) {
         int capacity = writer.getArray().length;
-SizeClass sizeClass = capacity > MAX_SMALL_BYTES ? large : small;
-if (sizeClass.retainedBytes + capacity > SizeClass.MAX_RETAINED_BYTES) return;
-sizeClass.retainedBytes += capacity;
-writer.clear();
-sizeClass.writers.add(writer);
+        SizeClass sizeClass = capacity > MAX_SMALL_BYTES ? large : small;
+        if (sizeClass.retainedBytes + capacity > SizeClass.MAX_RETAINED_BYTES) return;
+        sizeClass.retainedBytes += capacity;
+        writer.clear();
+        sizeClass.writers.add(writer);
     }
 }

@@ -100,7 +100,9 @@ public final class Gateway implements Role {
         validator = new RequestValidator(context);
         var membership = new KnownMembership(context, identity.brokerIncarnation, snapshot);
         router = new Router(context, membership, identity.index, peers, outbox);
-        directory = identity.index == 0 ? new QueueDirectory(router, executor) : new QueueDirectory(router, identity.gateways.get(0).directory.prefetcher);
+        directory = identity.index == 0
+                ? new QueueDirectory(router, executor)
+                : new QueueDirectory(router, identity.gateways.get(0).directory.prefetcher);
         pools = new WorkerPools(router, directory, outputBudget);
         router.setListener(pools);
         advertisedOwners = new AdvertisedOwners(router.membership, context.layout.getShardCount());

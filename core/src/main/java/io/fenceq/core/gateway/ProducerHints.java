@@ -69,7 +69,7 @@ final class ProducerHints {
         if (!isForwarded) return;
         sendRoute(route);
         if (missedQueues.size() < READ_AHEAD_QUEUES) missedQueues.add(route.name());
-        else sendFurtherRoutes();
+        else sendFurtherRoutes(route);
     }
 
     /** In a large cluster, the owners are a large message, and each of a producer's many streams would repeat a change. */
@@ -87,8 +87,10 @@ final class ProducerHints {
         stream.append(owners.getSerializedSize()).setShardOwners(owners);
     }
 
-    private void sendFurtherRoutes() {
-        for (QueueRoute route : directory.prefetcher.listRoutes(readAheadIndex, READ_AHEAD_QUEUES)) {
+    private void sendFurtherRoutes(QueueRoute missedRoute) {
+        List<QueueRoute> routes = directory.prefetcher.listRoutes(readAheadIndex, READ_AHEAD_QUEUES);
+        if (routes.isEmpty()) directory.prefetcher.recordProducerMiss(missedRoute);
+        for (QueueRoute route : routes) {
             readAheadIndex++;
             if (principal.canReach(route.name())) sendRoute(route);
         }

@@ -1,12 +1,12 @@
 package io.fenceq.core.lease;
 
-import io.fenceq.core.common.WriterPool;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import io.fenceq.core.common.WriterPool;
 import io.fenceq.core.metrics.CoreMetrics.Counter;
 import io.fenceq.protocol.wire.FieldWriter;
 import io.fenceq.store.DataLossMarker;
@@ -110,7 +110,7 @@ public final class Tenure extends RequestPipeline.Source<WriteOperation, WriteRe
     private long epoch;
     private long resendEpoch;
     private int nextIdOffset;
-private int expectedOutputBytes;
+    private int expectedOutputBytes;
     private long lastSealNanos;
     private boolean isFenced;
     /** The size of the batches that await their resend, until that begins or a probe has been answered. */
@@ -369,7 +369,8 @@ private int expectedOutputBytes;
     private void sealBatch() {
         listener.encodeChanges(pipelines.mutations);
         open.mutations = pipelines.mutations.build();
-if (open.output != null) expectedOutputBytes = WriterPool.updateExpectedBytes(expectedOutputBytes, open.output.writer.size());
+        if (open.output != null)
+            expectedOutputBytes = WriterPool.updateExpectedBytes(expectedOutputBytes, open.output.writer.size());
         open.shardTimeMillis = getShardTimeMillis();
         lastSealNanos = context.getNanos();
         context.metrics.increment(Counter.SHARD_COMMITS);

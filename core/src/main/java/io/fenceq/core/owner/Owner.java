@@ -1,6 +1,5 @@
 package io.fenceq.core.owner;
 
-import io.fenceq.core.shard.partition.BrokerLeases;
 import static com.google.common.base.Preconditions.checkState;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
@@ -27,6 +26,7 @@ import io.fenceq.core.proto.ShardResponse;
 import io.fenceq.core.ratelimit.PermitSource;
 import io.fenceq.core.shard.Shard;
 import io.fenceq.core.shard.ShardResources;
+import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.protocol.Link;
 import io.fenceq.protocol.LinkListener;
 import io.fenceq.store.MembershipView;
@@ -88,7 +88,12 @@ public final class Owner {
     private long noticePauseEndNanos;
 
     public Owner(
-            Context context, StorePipelines pipelines, KnownMembership membership, int threadIndex, OwnerHost host, BrokerLeases brokerLeases) {
+            Context context,
+            StorePipelines pipelines,
+            KnownMembership membership,
+            int threadIndex,
+            OwnerHost host,
+            BrokerLeases brokerLeases) {
         this.threadIndex = threadIndex;
         this.host = host;
         this.context = context;

@@ -1,6 +1,5 @@
 package io.fenceq.core.shard;
 
-import io.fenceq.core.shard.partition.BrokerLeases;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fenceq.core.common.Context;
@@ -8,6 +7,7 @@ import io.fenceq.core.format.RowKeys;
 import io.fenceq.core.lease.StorePipelines;
 import io.fenceq.core.ratelimit.PermitPools;
 import io.fenceq.core.shard.operation.OperationMemory;
+import io.fenceq.core.shard.partition.BrokerLeases;
 import io.fenceq.core.shard.partition.EvictedQueue;
 import io.fenceq.core.shard.partition.PartitionResources;
 import io.fenceq.core.shard.storage.RowResources;
@@ -40,7 +40,11 @@ public final class ShardResources {
     public long lastReadAheadTurnNanos;
 
     /** {@code evictionListener} receives each queue whose {@link EvictedQueue#hasDispatchableTasks} may have changed. */
-    public ShardResources(Context context, StorePipelines pipelines, BrokerLeases brokerLeases, Consumer<EvictedQueue> evictionListener) {
+    public ShardResources(
+            Context context,
+            StorePipelines pipelines,
+            BrokerLeases brokerLeases,
+            Consumer<EvictedQueue> evictionListener) {
         this.context = context;
         this.pipelines = pipelines;
         permitPools = new PermitPools(context);

@@ -141,7 +141,8 @@ public final class LoadRun implements AutoCloseable {
         int offset = options.generatorIndex() * workload.producerCount();
         return ClientOptions.of(addresses)
                 .withPreferredAddress(addresses.get((offset + clientIndex) % addresses.size()))
-                .withResources(resources).withWorkersPerConnection(workload.workers().countPerConnection())
+                .withResources(resources)
+                .withWorkersPerConnection(workload.workers().countPerConnection())
                 .withSecurity(options.security())
                 .withCallTimeout(CALL_TIMEOUT);
     }

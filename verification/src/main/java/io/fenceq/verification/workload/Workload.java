@@ -153,7 +153,9 @@ public record Workload(
     /** Worker {@code i} serves the queues whose index is congruent to {@code i} modulo {@code poolCount}. */
     public record Workers(
             int count,
-            int slotCount, int countPerConnection, int poolCount,
+            int slotCount,
+            int countPerConnection,
+            int poolCount,
             double handlerMeanMillis,
             double handlerSigma,
             double slowFraction,
@@ -163,7 +165,7 @@ public record Workload(
             checkRange("workers.count", count, 1, 100_000);
             checkRange("workers.slotCount", slotCount, 1, 10_000);
             checkRange("workers.countPerConnection", countPerConnection, 1, 100);
-checkRange("workers.handlerMeanMillis", handlerMeanMillis, 0, 600_000);
+            checkRange("workers.handlerMeanMillis", handlerMeanMillis, 0, 600_000);
             checkRange("workers.handlerSigma", handlerSigma, 0, 3);
             checkRange("workers.slowFraction", slowFraction, 0, 1);
             checkRange("workers.failureFraction", failureFraction, 0, 0.9);
@@ -211,7 +213,8 @@ checkRange("workers.handlerMeanMillis", handlerMeanMillis, 0, 600_000);
                         Math.max(1, keys.hotCount() / generatorCount), Math.max(1, keys.coldCount() / generatorCount)),
                 new Workers(
                         workerCount,
-                        workers.slotCount(), workers.countPerConnection(),
+                        workers.slotCount(),
+                        workers.countPerConnection(),
                         Math.min(poolCount, Math.min(workerCount, queueCount)),
                         workers.handlerMeanMillis(),
                         workers.handlerSigma(),

@@ -1,12 +1,12 @@
 package io.fenceq.core.gateway.directory;
 
-import io.fenceq.core.environment.RoleExecutor;
-import io.fenceq.core.common.Paging;
 import static io.fenceq.core.common.Context.SECOND;
 
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
+import io.fenceq.core.common.Paging;
 import io.fenceq.core.common.Selectors;
+import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Router;
@@ -33,7 +33,7 @@ public final class CatalogPrefetcher {
     private static final long SCAN_INTERVAL_NANOS = 60 * SECOND;
 
     final RouteCache cache;
-private final Router router;
+    private final Router router;
     private final RoleExecutor executor;
     private final List<QueueRoute> routes = new ArrayList<>();
     private String pageToken = "";
@@ -41,6 +41,7 @@ private final Router router;
     private @Nullable String firstPageToken;
 
     private boolean hasWrappedAround;
+    private volatile boolean hasFinishedScan;
     private int missCount;
     private long nextPageNanos;
 
@@ -61,9 +62,14 @@ private final Router router;
         executor.execute(() -> readPageIfDue(route));
     }
 
+    /** A producer has taken all of {@link #listRoutes}, and still lacks {@code route}. May be called on any thread. */
+    public void recordProducerMiss(QueueRoute route) {
+        if (!hasFinishedScan) recordMiss(route);
+    }
+
     /** In a large cluster, a page has hardly any route for a gateway that gets only the enqueues of its own shards, unless the queues share a group. */
-private void readPageIfDue(QueueRoute route) {
-boolean isGroupShared = route.groupId() != route.queueId();
+    private void readPageIfDue(QueueRoute route) {
+        boolean isGroupShared = route.groupId() != route.queueId();
         if (!router.membership.hasFullMesh() && !isGroupShared && hasLocalPartition(route)) return;
         if (++missCount < MISSES_PER_PAGE || router.context.getNanos() < nextPageNanos) return;
         missCount = 0;
@@ -105,6 +111,7 @@ boolean isGroupShared = route.groupId() != route.queueId();
         }
         if (!hasMore) {
             firstPageToken = null;
+            hasFinishedScan = true;
         } else if (!page.getHasMore()) {
             pageToken = "";
             hasWrappedAround = true;

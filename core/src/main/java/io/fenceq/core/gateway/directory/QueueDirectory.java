@@ -1,11 +1,11 @@
 package io.fenceq.core.gateway.directory;
 
-import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.access.Permissions;
 import io.fenceq.core.access.Principal;
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Labels;
 import io.fenceq.core.environment.BrokerOptions;
+import io.fenceq.core.environment.RoleExecutor;
 import io.fenceq.core.gateway.routing.Call;
 import io.fenceq.core.gateway.routing.QueueRoute;
 import io.fenceq.core.gateway.routing.Router;

@@ -47,7 +47,8 @@ final class RouteCache {
 
     private synchronized void evictRoute() {
         while (routesByName.size() >= capacity) {
-            if (!evictionCursor.hasNext()) evictionCursor = routesByName.keySet().iterator();
+            if (!evictionCursor.hasNext())
+                evictionCursor = routesByName.keySet().iterator();
             if (evictionCursor.hasNext()) routesByName.remove(evictionCursor.next());
         }
     }

@@ -23,19 +23,19 @@ public final class LeaseBudget {
     private static final long CHECK_INTERVAL_NANOS = 100 * MILLISECOND;
 
     /** The other owners learn of a change once it exceeds this fraction of the budget, so that few leases write shared memory. */
-private static final int UNPUBLISHED_WEIGHT_DIVISOR = 4096;
+    private static final int UNPUBLISHED_WEIGHT_DIVISOR = 4096;
 
-private final BrokerLeases brokerLeases;
-private final Long2IntOpenHashMap weightByQueueId = new Long2IntOpenHashMap();
+    private final BrokerLeases brokerLeases;
+    private final Long2IntOpenHashMap weightByQueueId = new Long2IntOpenHashMap();
     private final SetMultimap<Long, QueuePartition> waitingPartitionsByQueueId = LinkedHashMultimap.create();
     private final Timers.Timer checkTimer;
     private final int maxWeight;
     private int ownWeight;
-private int unpublishedWeight;
+    private int unpublishedWeight;
 
     LeaseBudget(Context context, BrokerLeases brokerLeases) {
-this.brokerLeases = brokerLeases;
-maxWeight = brokerLeases.maxWeight;
+        this.brokerLeases = brokerLeases;
+        maxWeight = brokerLeases.maxWeight;
         checkTimer = context.timers.create(this::resumePartitions);
     }
 
@@ -67,7 +67,9 @@ maxWeight = brokerLeases.maxWeight;
     }
 
     /** Returns the weight of this owner's leases. */
-public int getOwnWeight() { return ownWeight; }
+    public int getOwnWeight() {
+        return ownWeight;
+    }
 
     public void addLease(long queueId, int weight) {
         addWeight(weight);
@@ -89,18 +91,18 @@ public int getOwnWeight() { return ownWeight; }
     }
 
     private void addWeight(int delta) {
-ownWeight += delta;
-unpublishedWeight += delta;
-if (Math.abs(unpublishedWeight) <= maxWeight / UNPUBLISHED_WEIGHT_DIVISOR) return;
-brokerLeases.weight.addAndGet(unpublishedWeight);
-unpublishedWeight = 0;
-}
+        ownWeight += delta;
+        unpublishedWeight += delta;
+        if (Math.abs(unpublishedWeight) <= maxWeight / UNPUBLISHED_WEIGHT_DIVISOR) return;
+        brokerLeases.weight.addAndGet(unpublishedWeight);
+        unpublishedWeight = 0;
+    }
 
-private int getBrokerWeight() {
-return brokerLeases.weight.get() + unpublishedWeight;
-}
+    private int getBrokerWeight() {
+        return brokerLeases.weight.get() + unpublishedWeight;
+    }
 
-private boolean hasCapacity(long queueId) {
+    private boolean hasCapacity(long queueId) {
         double reserve = maxWeight / 4.0;
         double freeWeight = maxWeight - getBrokerWeight();
         if (freeWeight > reserve) return true;

@@ -1,10 +1,10 @@
 package io.fenceq.core.shard.partition;
 
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import static io.fenceq.core.common.Context.MILLISECOND;
 
 import io.fenceq.core.common.Context;
 import io.fenceq.core.common.Timers;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -22,11 +22,11 @@ final class PartitionBudget {
     private static final int PROTECTED_FRACTION_DIVISOR = 8;
 
     private final Set<QueuePartition> partitions = new LinkedHashSet<>();
-    
-/** Released partitions, oldest first. Each has one pin for being here. */
-private final ObjectLinkedOpenHashSet<QueuePartition> cachedPartitions = new ObjectLinkedOpenHashSet<>();
 
-private final EvictedQueues evictedQueues;
+    /** Released partitions, oldest first. Each has one pin for being here. */
+    private final ObjectLinkedOpenHashSet<QueuePartition> cachedPartitions = new ObjectLinkedOpenHashSet<>();
+
+    private final EvictedQueues evictedQueues;
     private final Timers.Timer checkTimer;
     private final Timers.Timer trimTimer;
     private final int maxCount;
@@ -42,13 +42,13 @@ private final EvictedQueues evictedQueues;
     }
 
     /** {@code partition} has the pin of its residence. */
-void addPartition(QueuePartition partition) {
-partitions.add(partition);
-if (cachedPartitions.remove(partition)) partition.getStorage().rows.unpin(partition);
-else if (partitions.size() + cachedPartitions.size() > maxCount && !cachedPartitions.isEmpty()) {
-QueuePartition oldest = cachedPartitions.removeFirst();
-oldest.getStorage().rows.unpin(oldest);
-}
+    void addPartition(QueuePartition partition) {
+        partitions.add(partition);
+        if (cachedPartitions.remove(partition)) partition.getStorage().rows.unpin(partition);
+        else if (partitions.size() + cachedPartitions.size() > maxCount && !cachedPartitions.isEmpty()) {
+            QueuePartition oldest = cachedPartitions.removeFirst();
+            oldest.getStorage().rows.unpin(oldest);
+        }
         partition.additionNumber = ++additionCount;
         if (!isNearlyFull()) return;
         checkTimer.scheduleWithin(CHECK_INTERVAL_NANOS);
@@ -61,20 +61,22 @@ oldest.getStorage().rows.unpin(oldest);
     }
 
     /** Call it for a partition that has just been released, and is still pinned. */
-void cacheIfUseful(QueuePartition partition) {
-// The partitions of a wide group are too many to fit, and have the IdlePartitionCache.
-if (!partition.exists() || partition.getPartitionCount() > 1 || partition.hasRateLimit()
- || partitions.size() + cachedPartitions.size() >= maxCount) return;
-partition.getStorage().rows.pin(partition);
-cachedPartitions.add(partition);
-}
+    void cacheIfUseful(QueuePartition partition) {
+        // The partitions of a wide group are too many to fit, and have the IdlePartitionCache.
+        if (!partition.exists()
+                || partition.getPartitionCount() > 1
+                || partition.hasRateLimit()
+                || partitions.size() + cachedPartitions.size() >= maxCount) return;
+        partition.getStorage().rows.pin(partition);
+        cachedPartitions.add(partition);
+    }
 
-/** Call it when {@code partition} leaves memory. */
-void forgetPartition(QueuePartition partition) {
-cachedPartitions.remove(partition);
-}
+    /** Call it when {@code partition} leaves memory. */
+    void forgetPartition(QueuePartition partition) {
+        cachedPartitions.remove(partition);
+    }
 
-private boolean isNearlyFull() {
+    private boolean isNearlyFull() {
         return partitions.size() > maxCount - maxCount / 4;
     }
 

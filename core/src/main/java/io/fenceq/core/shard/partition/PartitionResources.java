@@ -17,7 +17,11 @@ public final class PartitionResources {
 
     final long maxIdlePartitionBytes;
 
-    public PartitionResources(Context context, BrokerLeases brokerLeases, PermitPools permitPools, Consumer<EvictedQueue> evictionListener) {
+    public PartitionResources(
+            Context context,
+            BrokerLeases brokerLeases,
+            PermitPools permitPools,
+            Consumer<EvictedQueue> evictionListener) {
         evictedQueues = new EvictedQueues(context, evictionListener);
         partitionBudget = new PartitionBudget(context, evictedQueues);
         this.permitPools = permitPools;

@@ -124,7 +124,7 @@ public final class Partitions {
 
     void removePartition(QueuePartition partition) {
         partitionsByQueueId.remove(partition.getQueueId());
-resources.partitionBudget.forgetPartition(partition);
+        resources.partitionBudget.forgetPartition(partition);
         if (partition.isStoredAtFirstVersion() && !partition.isResident && !partition.hasDiscardedTaskKeys())
             idleRecords.addRecord(partition);
         listener.onPartitionRemoved(partition);

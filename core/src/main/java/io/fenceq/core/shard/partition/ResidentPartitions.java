@@ -133,8 +133,8 @@ public final class ResidentPartitions {
         storedTotals = totals.build();
         areTotalsChanged = true;
         changeIndexRow(partition, Optional.empty());
-budget.removePartition(partition);
-budget.cacheIfUseful(partition);
+        budget.removePartition(partition);
+        budget.cacheIfUseful(partition);
         storage.rows.unpin(partition);
     }
 

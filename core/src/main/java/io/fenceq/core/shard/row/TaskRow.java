@@ -263,11 +263,11 @@ public final class TaskRow extends DigestRow {
     }
 
     /** Returns the size of the body that a lease keeps in memory, rounded down. */
-public int getLeasedBodyKibibytes() {
-return record.bodyBytes > CombinedTasks.MAX_BODY_BYTES ? 0 : record.bodyBytes >> 10;
-}
+    public int getLeasedBodyKibibytes() {
+        return record.bodyBytes > CombinedTasks.MAX_BODY_BYTES ? 0 : record.bodyBytes >> 10;
+    }
 
-/** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
+    /** Returns the heap size of the keys, history and steps, rounded down. It is 0 for a typical task, and at most 100. */
     public int getRecordKibibytes() {
         int charCount = record.taskKey.length
                 + record.orderingKey.length

@@ -48,7 +48,7 @@ final class QueueShardTable {
 
     /** Returns the slot with {@code hash}, or else an empty one, or else the one to overwrite. */
     private int findSlot(int hash) {
-        int firstSlot = hash * 0x9e3779b9 >>> Integer.numberOfLeadingZeros(entries.length - 1);
+        int firstSlot = (hash * 0x9e3779b9) >>> Integer.numberOfLeadingZeros(entries.length - 1);
         for (int probe = 0; probe < MAX_PROBE_COUNT; probe++) {
             int slot = (firstSlot + probe) & (entries.length - 1);
             if (entries[slot] == NO_ENTRY || getHash(entries[slot]) == hash) return slot;

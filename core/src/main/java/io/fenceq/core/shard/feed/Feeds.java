@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.fenceq.core.common.WriterPool;
 import io.fenceq.core.format.FeedRows;
 import io.fenceq.core.format.MutableTaskRecord;
 import io.fenceq.core.format.RowEncoder;
@@ -39,6 +40,7 @@ public final class Feeds {
     private static final int ROW_OVERHEAD_BYTES = 96;
 
     private final ShardStorage storage;
+    private int expectedRowBytes;
     private final Partitions partitions;
     private final Long2ObjectMap<Feed> feedsByGroupId = new Long2ObjectOpenHashMap<>();
     private final List<Feed> changedFeeds = new ArrayList<>();
@@ -155,7 +157,7 @@ public final class Feeds {
         private final long expiryMillis;
 
         /** Returns to its pool when the row is encoded. */
-        private final FieldWriter output = storage.context.writers.acquireWriter();
+        private final FieldWriter output = storage.context.writers.acquireWriter(expectedRowBytes);
 
         private long endOffset;
         private int eventCount;
@@ -189,6 +191,7 @@ public final class Feeds {
                     output.getArray(),
                     output.size(),
                     expiryMillis);
+            expectedRowBytes = WriterPool.updateExpectedBytes(expectedRowBytes, output.size());
             storage.context.writers.releaseWriter(output);
         }
 
